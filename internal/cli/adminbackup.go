@@ -169,17 +169,21 @@ func newRestoreCommand() *cobra.Command {
 
 func describeRestore(found *logtail.Recovered) string {
 	const skipped = "so ids skip ahead, and jobs that were running run again."
+	restored := fmt.Sprintf("Restored, with the log that %s has kept", found.From)
+	if found.From == "" {
+		restored = "Restored the backup, which is further on than the stores"
+	}
 	switch {
 	case found.Whole && found.LacksChanges:
-		return fmt.Sprintf("Restored, with the log that %s has kept. Users have lost nothing, but the stores lack the last changes to the servers, keys or layout. "+
-			"Repeat any admin's command which said that a restore would forget it.", found.From)
-	case found.Unwitnessed:
-		return fmt.Sprintf("Restored, with the log that %s has kept. Every store has been down since it last heard the matchmakers, and no origin, cache or relay answers. "+
-			"The grid may have gone further with other stores, %s\nIf you added stores, restore again with --store HOST:PORT. To keep the ids, restore again with one of those servers running.", found.From, skipped)
+		return restored + ". Users have lost nothing, but the stores lack the last changes to the servers, keys or layout. " +
+			"Repeat any admin's command which said that a restore would forget it."
 	case found.Whole:
-		return fmt.Sprintf("Restored, with the log that %s has kept: nothing that anybody was told is lost.", found.From)
+		return restored + ": nothing that anybody was told is lost."
+	case found.Unwitnessed:
+		return restored + ". Every store has been down since it last heard the matchmakers, and no origin, cache or relay answers. The grid may have gone further with other stores, " +
+			skipped + "\nIf you added stores, restore again with --store HOST:PORT. To keep the ids, restore again with one of those servers running."
 	case found.From != "":
-		return fmt.Sprintf("Restored, with the log that %s has kept. The grid may have gone further, %s", found.From, skipped)
+		return restored + ". The grid may have gone further, " + skipped
 	}
 	return "Restored the backup alone. Whatever came after it is forgotten, " + skipped
 }

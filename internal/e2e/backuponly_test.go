@@ -69,3 +69,22 @@ func TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans(t *testing
 		t.Errorf("version %d follows %d, so the restore did not count from that", next, used)
 	}
 }
+
+func TestABackupThatIsAheadOfTheStoresSkipsNothing(t *testing.T) {
+	t.Parallel()
+	g, gate := gated(t)
+	task := startWaiting(t, g, gate, "go")
+	for _, name := range named(g, "store") {
+		g.Kill(name)
+	}
+	g.Run("admin", "ban", "bob")
+	g.Run("admin", "backup", "b")
+	wipe(t, g, named(g, "matchmaker")...)
+	startNodes(t, g, named(g, "store")...)
+	restoreFrom(t, g, "b")
+	g.Write(gate, "go", nil)
+	g.Run("wait", task)
+	if next := g.Run("submit", "--", "true"); next != strconv.Itoa(must(strconv.Atoi(task))+1) {
+		t.Errorf("task %s follows %s", next, task)
+	}
+}

@@ -98,7 +98,7 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	case c.GetVersion() == version && c.GetForget() != nil:
 		result.More = forget(tx, c.GetForget().GetObjects())
 	default:
-		return nil, fmt.Errorf("the log has a catalogue command of format %d that this build does not know: upgrade tess", c.GetVersion())
+		return nil, fmt.Errorf("the log has a catalogue command of format %d that this build does not know: %w", c.GetVersion(), record.ErrNewer)
 	}
 	return result, tx.Err()
 }

@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/crash"
 )
 
 // The first read of a file with no checksum needs every origin that has had a copy. So the leader has those reads done
@@ -98,7 +99,7 @@ func (h *hasher) work(ctx, round context.Context) error {
 					break
 				}
 				from = f.index + 1
-				h.turns.Go(func() error { f.job(h, ctx, s, f); return nil })
+				h.turns.Go(func() error { return crash.Catch(ctx, func() error { f.job(h, ctx, s, f); return nil }) })
 			}
 			goOn = goOn && h.advance(s, from, end, nil)
 		}

@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/crash"
 )
 
 // strandedHold is how long a check waits for a search before it says that one is under way.
@@ -102,7 +103,8 @@ func (s *Stranded) searchFor(wanted *strandedSearch) *strandedSearch {
 		s.newest, wanted.abandon = wanted, cancel
 		s.running.Go(func() {
 			defer cancel()
-			problem, err := s.Service.findStranded(ctx, wanted)
+			var problem string
+			err := crash.Catch(ctx, func() (err error) { problem, err = s.Service.findStranded(ctx, wanted); return err })
 			if err != nil {
 				problem = fmt.Sprintf("cannot tell whether any file is only at the origins %s: %v", wanted.leaving, err)
 			}

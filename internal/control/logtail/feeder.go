@@ -81,6 +81,8 @@ func (f *feeder) sendStates(ctx context.Context) {
 func (f *feeder) run(ctx context.Context) {
 	var states sync.WaitGroup
 	defer states.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // for a panic
 	states.Go(func() { f.sendStates(ctx) })
 	for failures := 1; ; failures++ {
 		began := time.Now()

@@ -9,6 +9,7 @@ package logtail
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -48,7 +49,7 @@ func (m *Machine) Restore(r pebble.Reader) error {
 func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
 	c := new(Command)
 	if err := proto.Unmarshal(cmd, c); err != nil || c.Kind == nil {
-		return nil, errors.Join(errors.New("the log has a command about its tail that this build does not know: upgrade tess"), err)
+		return nil, errors.Join(fmt.Errorf("the log has a command about its tail that this build does not know: %w", record.ErrNewer), err)
 	}
 	next := m.Ledger().after(c)
 	m.current.Store(next)

@@ -294,6 +294,11 @@ func (o *office) keeping() bool {
 	return o.suffice(func(s *store) bool { return s.held > 0 })
 }
 
+// mayRequire reports whether an upgraded grid can begin to wait for the stores, and still bear the loss of one as it did before.
+func (o *office) mayRequire() bool {
+	return o.keeping() && o.count(func(s *store) bool { return s.held > 0 }) >= min(keepers, len(o.stores))
+}
+
 // stalled says why waiting for the stores is of no use at present, if so.
 func (o *office) stalled() error {
 	hopeful := func(s *store) bool { return s.trouble == nil || errors.Is(s.trouble, errUntried) }
@@ -305,7 +310,7 @@ func (o *office) stalled() error {
 	case o.replaced():
 		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
 	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
-		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them: %s", o.troubles(failed))
+		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them. Start it, or if it is lost, restore again with --without: %s", o.troubles(failed))
 	case !o.suffice(hopeful) && o.count(hopeful) > 1:
 		return fmt.Errorf("fewer than three matchmakers confirm nothing until stores in two regions or central sites have a copy. Start the stores, or add one elsewhere: %s", o.troubles(failed))
 	case !o.suffice(hopeful):

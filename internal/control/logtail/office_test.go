@@ -137,3 +137,16 @@ func testDoesWithout(t *testing.T, site, region string) {
 		t.Errorf("it tells up to %d, of which an old disk would not hear at the centre", o.held)
 	}
 }
+
+func TestAnUpgradedGridWaitsForTheStoresOnlyOnceItCanLoseOne(t *testing.T) {
+	o := following("a", "b", "c")
+	o.lost("2", errOldStore)
+	o.acked("0", &api.TailAck{Held: 1})
+	if o.acked("1", &api.TailAck{Held: 1}); o.mayRequire() {
+		t.Error("it rests on the only two that can keep the log")
+	}
+	o.claimed("2", false)
+	if o.acked("2", &api.TailAck{Held: 1}); !o.mayRequire() {
+		t.Error("it does without the log though three keep it")
+	}
+}

@@ -99,8 +99,9 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 	if !unheard && len(furthest(v.heard)) == 0 && backup.Ledger.GetRequired() {
 		return nil, errors.New("no store has the log that followed this backup. If they have lost it, give --backup-only")
 	}
-	v.vouch(r, lost)
-	if o.BackupOnly {
+	if !o.BackupOnly {
+		v.vouch(r, lost)
+	} else {
 		for _, n := range v.silent() {
 			r.Unheard = append(r.Unheard, cmp.Or(n.Name, n.Address))
 		}
@@ -129,7 +130,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 // vouch judges whether a state is whole, which was taken without so many stores.
 func (v *survey) vouch(r *Recovered, unheard int) {
 	// Two stores had all that was told, so one may be lost.
-	if unheard+forgetful(v.heard) <= 1 && r.Poison == nil && r.From != "" && r.Ledger.GetRequired() {
+	if unheard+forgetful(v.heard) <= 1 && r.Poison == nil && len(furthest(v.heard)) > 0 && r.Ledger.GetRequired() {
 		r.Unwitnessed = v.hearsay == nil && allRestarted(v.heard)
 		r.Whole = !r.Unwitnessed
 	}

@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
 )
@@ -227,7 +228,8 @@ func mayKeep(s *store) bool { return !errors.Is(s.trouble, errOldStore) }
 func (s *Service) Lead(ctx context.Context) {
 	mark := s.Log.Mark()
 	reign := &Reign{Term: mark.Term, Run: mark.Run, Index: s.Log.FirstAfter(s.Machine.Ledger().lastTerm())}
-	if s.Upgrade(ctx) != nil || s.propose(ctx, &Command{Kind: &Command_Begin{reign}}) != nil {
+	begun := s.Machine.Ledger().lastTerm() == mark.Term // if this follows a panic
+	if s.Upgrade(ctx) != nil || !begun && s.propose(ctx, &Command{Kind: &Command_Begin{reign}}) != nil {
 		return
 	}
 	state, ledger := s.Registry.State(), s.Machine.Ledger()
@@ -239,6 +241,8 @@ func (s *Service) Lead(ctx context.Context) {
 	o := newOffice(&api.TailPoint{Epoch: ledger.Epoch, Group: mark.Group, Term: mark.Term, Run: mark.Run}, ledger, s.Log.Small())
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // for a panic
 	defer s.update(o, func() {
 		s.told.Release()
 		s.office, s.told = nil, nil
@@ -258,7 +262,7 @@ func (s *Service) Lead(ctx context.Context) {
 			o.doubted = o.doubted && s.Log.Small()
 			if o.maySucceed() {
 				next = &Command{Kind: &Command_Succeeded{true}}
-			} else if !o.ledger.Required && o.keeping() {
+			} else if !o.ledger.Required && o.mayRequire() {
 				next = &Command{Kind: &Command_Require{true}}
 			}
 		})
@@ -274,7 +278,9 @@ func (s *Service) Lead(ctx context.Context) {
 				if to := (route{n.Name, n.Address}); stops[to] == nil {
 					var running context.Context
 					running, stops[to] = context.WithCancel(ctx)
-					sessions.Go(func() { newFeeder(s, o, n, pass, state.GetCaKey()).run(running) })
+					sessions.Go(func() {
+						crash.Loop(running, func(ctx context.Context) { newFeeder(s, o, n, pass, state.GetCaKey()).run(ctx) })
+					})
 				}
 			}
 		}

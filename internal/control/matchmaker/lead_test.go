@@ -1,23 +1,21 @@
 package matchmaker
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"os"
-	"os/exec"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/platform/crash"
 )
 
 func TestALoopThatOutlivesItsLeadershipIsAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for late, want := range map[time.Duration]error{time.Second: nil, time.Hour: errWedged} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-			err := runLoops(ctx, func(context.Context) {}, func(ctx context.Context) { <-ctx.Done(); time.Sleep(late) })
+			err := runLoops(ctx, new(crash.Record), func(context.Context) {}, func(ctx context.Context) { <-ctx.Done(); time.Sleep(late) })
 			if cancel(); !errors.Is(err, want) {
 				t.Errorf("with a loop that is %v late: %v", late, err)
 			}
@@ -27,13 +25,22 @@ func TestALoopThatOutlivesItsLeadershipIsAnError(t *testing.T) {
 }
 
 func TestAPanicInALeadersLoopSparesTheProcess(t *testing.T) {
-	const child = "TESS_TEST_PANICKING_LOOP"
-	if os.Getenv(child) != "" {
+	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		_ = runLoops(ctx, func(context.Context) { cancel(); panic("a slip") })
-		return
-	}
-	t.Setenv(child, "1")
-	said, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput()
-	bugtest.Shows(t, err != nil && bytes.Contains(said, []byte("panic: a slip")), "3518: it kills the matchmaker", string(said))
+		panics := &crash.Record{Log: slog.New(slog.DiscardHandler)}
+		var runs []context.Context
+		err := runLoops(ctx, panics, func(run context.Context) {
+			if runs = append(runs, run); len(runs) < 9 {
+				panic("a slip")
+			}
+			if !errors.Is(panics.Recent(), crash.ErrPanic) || runs[0].Err() == nil {
+				t.Errorf("the check is told %v, and the first run's helpers %v", panics.Recent(), runs[0].Err())
+			}
+			time.Sleep(time.Minute)
+			cancel()
+		})
+		if err != nil || len(runs) != 9 || panics.Recent() != nil {
+			t.Errorf("after %d runs, the last of them sound: %v, %v", len(runs), err, panics.Recent())
+		}
+	})
 }

@@ -21,6 +21,7 @@ import (
 	"example.org/tess/internal/control/userapi"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/platform/garbage"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/pebbleio"
@@ -120,7 +121,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &datasets.Stranded{Service: users.Datasets}
-	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem, tail: tail, logged: m}
+	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem, tail: tail, logged: m, panics: &crash.Record{Log: n.Log}}
 	path, h = api.NewOverviewHandler(view, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)
@@ -144,7 +145,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				stores := reach{n.Directory, cutOffFromStores, storeProbe.count, view.storesReachedBy, nil, log.HandOver}
 				disk := room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}
 				origins := reach{n.Directory, cutOffFromOrigins, originProbe.count, view.originsReachedBy, disk.unfit, log.HandOver}
-				err := runLoops(ctx,
+				err := runLoops(ctx, view.panics,
 					tail.Lead,
 					users.Lead,
 					stranded.Lead,

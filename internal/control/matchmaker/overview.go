@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -28,6 +29,7 @@ type overview struct {
 	members *registry.Service
 	tail    *logtail.Service
 	logged  machines
+	panics  *crash.Record
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
 	live func(context.Context) (*api.GridState, error)
 	// stranded says why the origins that are down or draining cannot be done without, if so.
@@ -103,6 +105,9 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	found := o.gather(ctx, state.Nodes, r)
 	found.stranded = o.stranded(ctx, state.Nodes)
 	found.troubles = o.members.Troubles()
+	if err := o.panics.Recent(); err != nil {
+		found.troubles = append(found.troubles, "some of the leader's work keeps starting again, and its log has the details: "+err.Error())
+	}
 	found.policy = placement.Of(o.node.Directory())
 	state.Leader, state.Warnings = found.group.Leader, slices.Concat(state.Warnings, findWarnings(state.Nodes, found.policy), slowWarnings(state))
 	return state, append(findProblems(state, found, time.Now()), tailProblems(o.tail)...), nil

@@ -92,7 +92,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		return nil, fmt.Errorf("decode queue command: %w", err)
 	}
 	if v := c.GetVersion(); v != version && (v < formatPast05 || v > formatPast07) || c.GetKind() == nil {
-		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: upgrade tess", c.GetVersion())
+		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: %w", c.GetVersion(), record.ErrNewer)
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/internal/control/record"
 )
 
 // Tag is the machine's tag in the log and the prefix of its key.
@@ -85,7 +87,7 @@ func decode(raw []byte) (*State, error) {
 		return nil, fmt.Errorf("read the registry: %w", err)
 	}
 	if state.Version != stateVersion {
-		return nil, fmt.Errorf("the registry has format %d, and this tess reads format %d", state.Version, stateVersion)
+		return nil, fmt.Errorf("the registry has format %d, and this tess reads format %d: %w", state.Version, stateVersion, record.ErrNewer)
 	}
 	return state, nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -195,17 +196,34 @@ func TestADamagedStateGivesWayToItsReplacementOnASmallDisk(t *testing.T) {
 	g.awaitVoters(3)
 }
 
-type poisoned struct{ *journal }
+type poisoned struct {
+	*journal
+	slip func() error
+}
 
 func (p poisoned) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	result, err := p.journal.Apply(b, now, cmd)
 	if p.length.Load() == 3 {
-		panic("a slip")
+		return nil, p.slip()
 	}
 	return result, err
 }
 
 func TestAReplayNamesAnEntryThatPanicsAndGetsAllBeforeIt(t *testing.T) {
+	testPoison(t, true, func() error { panic("a slip") })
+}
+
+func TestAReplayDoesTheSameForAnEntryThatFails(t *testing.T) {
+	testPoison(t, true, func() error { return errors.New("a slip") })
+}
+
+func TestAReplayLeavesOutNothingForANewerReleaseOrABadDisk(t *testing.T) {
+	for _, cause := range []error{record.ErrNewer, syscall.EIO} {
+		t.Run(cause.Error(), func(t *testing.T) { testPoison(t, false, func() error { return cause }) })
+	}
+}
+
+func testPoison(t *testing.T, want bool, slip func() error) {
 	t.Parallel()
 	g := newGroup(t, 1, nil)
 	g.append(1)
@@ -217,15 +235,17 @@ func TestAReplayNamesAnEntryThatPanicsAndGetsAllBeforeIt(t *testing.T) {
 		g.append(1)
 	}
 	replay := func(before uint64) (uint64, error) {
-		j := poisoned{new(journal)}
+		j := poisoned{new(journal), slip}
 		_, err := Replay(Config{Dir: t.TempDir(), Machines: map[byte]Machine{'j': j}, Before: before}, bytes.NewReader(state.Bytes()),
 			func(yield func([]*Entry, error) bool) { yield(m.After(at.Term, at.Index, math.MaxUint64)) }, io.Discard)
 		return j.length.Load(), err
 	}
 	_, err := replay(0)
 	poison, named := errors.AsType[*Poison](err)
-	if !named {
+	if err == nil || named != want {
 		t.Fatalf("the replay gave %v", err)
+	} else if !named {
+		return
 	}
 	if n, err := replay(poison.Index); n != 2 || err != nil {
 		t.Errorf("before it there are %d commands: %v", n, err)

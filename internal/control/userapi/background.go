@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/platform/crash"
 )
 
 // Lead does the leader's chores until ctx, that of one leadership, ends: it runs the queue's timers, starts tasks
@@ -28,12 +29,12 @@ func (svc *Service) Lead(ctx context.Context) {
 	defer svc.settled.wakeAll()
 	defer svc.tombstoned.wakeAll()
 	var chores sync.WaitGroup
-	chores.Go(func() { svc.growTrees(ctx) })
-	chores.Go(func() { svc.startTasks(ctx) })
-	chores.Go(func() { svc.cleanUp(ctx) })
-	chores.Go(func() { svc.runTimers(ctx) })
-	chores.Go(func() { svc.delivery.Lead(ctx) })
-	chores.Go(func() { svc.Datasets.HashAhead(ctx) })
+	chores.Go(func() { crash.Loop(ctx, svc.growTrees) })
+	chores.Go(func() { crash.Loop(ctx, svc.startTasks) })
+	chores.Go(func() { crash.Loop(ctx, svc.cleanUp) })
+	chores.Go(func() { crash.Loop(ctx, svc.runTimers) })
+	chores.Go(func() { crash.Loop(ctx, svc.delivery.Lead) })
+	chores.Go(func() { crash.Loop(ctx, svc.Datasets.HashAhead) })
 	chores.Wait()
 }
 
@@ -147,7 +148,7 @@ func (w *taskSet) serve(ctx context.Context, patience time.Duration, work func(t
 
 func (svc *Service) growTrees(ctx context.Context) {
 	svc.trees.serve(ctx, 100*time.Millisecond, func(task uint64) {
-		if err := svc.grow(ctx, task); !errors.Is(err, record.ErrNotFound) {
+		if err := crash.Catch(ctx, func() error { return svc.grow(ctx, task) }); !errors.Is(err, record.ErrNotFound) {
 			svc.front.Note(ctx, fmt.Sprintf("find the parts for task %d", task), err)
 		}
 	})

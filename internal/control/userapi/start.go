@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/syntax/glob"
 )
 
@@ -73,7 +74,7 @@ func (svc *Service) ownerOf(task uint64) (user string) {
 
 func (svc *Service) tryStart(ctx context.Context, task uint64) {
 	began := time.Now()
-	if err := svc.start(ctx, task); err != nil && ctx.Err() == nil {
+	if err := crash.Catch(ctx, func() error { return svc.start(ctx, task) }); err != nil && ctx.Err() == nil {
 		svc.front.Note(ctx, fmt.Sprintf("start task %d", task), err)
 		time.AfterFunc(max(startPause, time.Since(began)), func() { svc.starts.add([]uint64{task}) })
 	}

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica/core"
 )
 
@@ -82,14 +84,15 @@ func (d *Disk) applyTo(b *pebble.Batch, a *core.Apply) (*core.Applied, []core.Ou
 	return state, outcomes, nil
 }
 
-// A Poison is what Apply panics with when a machine has panicked. The machines are then half changed.
+// A Poison is what Apply panics with when a machine has panicked, or returns when one has failed through no fault of the disk or the build.
+// The machines are then half changed.
 type Poison struct { //nolint:errname // It is named for the entry.
 	Index uint64
 	Cause any
 }
 
 func (p *Poison) Error() string {
-	return fmt.Sprintf("entry %d of the log makes tess panic: %v", p.Index, p.Cause)
+	return fmt.Sprintf("entry %d of the log cannot be applied: %v", p.Index, p.Cause)
 }
 
 func (d *Disk) runEntry(index uint64, b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]any, error) {
@@ -98,7 +101,11 @@ func (d *Disk) runEntry(index uint64, b *pebble.Batch, state *core.Applied, batc
 			panic(&Poison{index, cause})
 		}
 	}()
-	return d.run(b, state, batch)
+	results, err := d.run(b, state, batch)
+	if err == nil || errors.Is(err, record.ErrNewer) || pebble.IsCorruptionError(err) || errors.As(err, new(syscall.Errno)) {
+		return results, err
+	}
+	return nil, &Poison{index, err}
 }
 
 func (d *Disk) run(b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]any, error) {
@@ -109,7 +116,7 @@ func (d *Disk) run(b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]a
 	for i, c := range batch.Commands {
 		machine := d.cfg.Machines[byte(c.Tag)]
 		if machine == nil {
-			return nil, fmt.Errorf("no machine has the tag %q; upgrade this matchmaker", rune(c.Tag))
+			return nil, fmt.Errorf("no machine has the tag %q: %w", rune(c.Tag), record.ErrNewer)
 		}
 		var err error
 		if results[i], err = machine.Apply(b, now, c.Data); err != nil {
