@@ -77,7 +77,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	need(api.PacksTag, scriptTakesValues(spec)) // which tells it from a stored task of release 0.4: see queue.RulesMatter
 	need(api.NightsTag, spec.GetProgram().NeedsNights())
 	need(api.NightsTag, spec.GetReuse())
-	need(api.MendedTag, spec.GetReuse() && spec.GetProgram().GetStayUp()) // a pilot of release 0.7 would give it another task's process
+	need(api.MendedTag, spec.GetProgram().GetStayUp()) // a pilot of release 0.7 may give it another task's process, or skip the end of its wrapper
 	return frozen, err
 }
 

@@ -72,10 +72,10 @@ func TestALogIsNotMerged(t *testing.T) {
 	}
 }
 
-func TestReuseWithStayUpAvoidsPilotsOfRelease07(t *testing.T) {
+func TestStayUpAvoidsPilotsOfRelease07(t *testing.T) {
 	for _, c := range [][2]bool{{true, true}, {true, false}, {false, true}} {
 		frozen, err := Freeze(&api.TaskSpec{Count: 1, Reuse: c[0], Program: &api.Program{Command: []string{"loop"}, StayUp: c[1]}})
-		if err != nil || slices.Contains(frozen.GetNeeds().GetTags(), api.MendedTag) != (c[0] && c[1]) {
+		if err != nil || slices.Contains(frozen.GetNeeds().GetTags(), api.MendedTag) != c[1] {
 			t.Errorf("with %v: tags %q, error %v", c, frozen.GetNeeds().GetTags(), err)
 		}
 	}
