@@ -1,9 +1,13 @@
-# A job fails if one of its programs overflows the usual stack of 8 MiB, even if its script then runs it again with a larger one and succeeds.
+# A script that ran its program again with a larger stack failed
 
-**Found by** an independent model tester of the last mends. **Open.** This is its report.
+**Found by** an independent model tester of the fixes.
 
-- Rank 3, sound work fails. Caused by 48cb6305 (4083). 0.7.0 commits the right result.
-- Trigger: `./fit || (ulimit -s 100000; ./fit)`: eight attempts, then failed. By reading, so does any script that handles a child's runaway recursion.
-- Cause: internal/site/trace/limits.go:118 `mayLackStack` counts the default soft limit as the site's. Try: count it only below 8 MiB, or list it as the price of 4083.
-- Runs: 4 of 4. The control passes.
-- Script: `4183-rerun-with-larger-stack-fails-job.py`. Tested on 0e2af04b.
+**How it showed.** `./fit || (ulimit -s 100000; ./fit)` failed after eight attempts. Release 0.7.0 committed the right result.
+
+**Cause.** The fix of 4083 took every inherited limit on the stack for the site's, even Linux's own.
+
+**Fix.** A soft limit of 8 MiB or more, with no hard one, is not the site's. A program that outgrows it crashes on its user's machine too, so that crash is like any other of its own. A lower limit, or a hard one, still spoils the run. So does the usual limit on open files, since that differs between ordinary machines.
+
+**Test.** `TestTheUsualLimitOnTheStackIsNotTheSites` and `TestAHardLimitOnTheStackIsTheSites`.
+
+**Cost.** A script that hides such a crash commits, as it does when it hides any other failure of its own.

@@ -1,8 +1,10 @@
 package job
 
 import (
+	"math"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"example.org/tess/api"
@@ -94,5 +96,21 @@ func TestASitesLimitOnTheStackSpoilsARunThatHidesAFailure(t *testing.T) {
 		m := newTracingMachine(t)
 		m.run(shell("ulimit -c 0; bash -c 'f() { f; }; f'; true")).ends(machineAtFault, "(ulimit -s)")
 		m.run(shell("ulimit -c 0; sh -c 'kill -SEGV $$'; true")).gives(nil)
+	}
+}
+
+func TestTheUsualLimitOnTheStackIsNotTheSites(t *testing.T) {
+	var limit syscall.Rlimit
+	if must(t, syscall.Getrlimit(syscall.RLIMIT_STACK, &limit)); limit.Max != math.MaxUint64 {
+		t.Skip("this machine has a hard limit on the stack")
+	}
+	if underLimit(t, "-S -s 8192") {
+		newTracingMachine(t).run(shell("ulimit -c 0; bash -c 'f() { f; }; f' || echo handled >out")).gives(map[string]string{"out": "handled\n"})
+	}
+}
+
+func TestAHardLimitOnTheStackIsTheSites(t *testing.T) {
+	if underLimit(t, "-s 8192") {
+		newTracingMachine(t).run(shell("ulimit -c 0; ulimit -s 100000; bash -c 'f() { f; }; f'; true")).ends(machineAtFault, "(ulimit -s)")
 	}
 }

@@ -72,6 +72,7 @@ func infoOf(th *thread) (info callInfo, err error) {
 // called deals with a thread that is about to make a call, and reports whether it may.
 func (t *tracer) called(th *thread) bool {
 	th.call, th.name = nil, ""
+	th.feed.steady = th.feed.steady && th.finishing != nil
 	switch left := th.remainder; {
 	case left == nil:
 	case left.doubtful: // no signal came with it

@@ -105,9 +105,7 @@ func (th *thread) path(p place) (path string, known bool) {
 }
 
 // mayBeFile spares a pipeline the second stop of each call.
-func (t *tracer) mayBeFile(th *thread) bool {
-	return th.int(0) > 2 || !strings.HasPrefix(th.file(th.int(0)), "pipe:")
-}
+func (t *tracer) mayBeFile(th *thread) bool { return th.standardPipe() == "" }
 
 func (t *tracer) withinDisk(th *thread) bool {
 	length := th.args[3]

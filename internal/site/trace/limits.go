@@ -115,7 +115,12 @@ func (t *tracer) noMemory(th *thread) {
 func (t *tracer) noFile(th *thread) { t.refused(th, unix.RLIMIT_NOFILE, "open files (ulimit -n)") }
 
 // mayLackStack follows SIGSEGV. The stack would have grown to any address between it and the mapping below.
+// A program that outgrows Linux's own limit, and is free to lift it, would crash on any ordinary machine.
 func (t *tracer) mayLackStack(th *thread, address uint64) {
+	const usual = 8 << 20
+	if limit := limitOf(th.id, unix.RLIMIT_STACK); limit.Cur >= usual && limit.Max == unix.RLIM_INFINITY {
+		return
+	}
 	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", th.id))
 	for line := range strings.Lines(string(maps)) {
 		var start, end uint64

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -80,7 +81,8 @@ func writing(names string, list buffers, when ...seccomp.Test) call {
 				t.droppedRemainder()
 			}
 			th.remainder = nil
-			return t.mayBeFile(th) || list.after(th, atomicWrite) != 0
+			th.feed.note(th.standardPipe(), time.Now())
+			return th.feed.pipe == "" || list.after(th, atomicWrite) != 0
 		},
 		leave: func(t *tracer, th *thread, result int64) {
 			if t.used(th, result, 0); result <= 0 {

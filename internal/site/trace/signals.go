@@ -262,8 +262,8 @@ func (t *tracer) admits(th *thread, signal syscall.Signal) bool {
 	if signal == unix.SIGXFSZ {
 		t.tooLarge(th)
 	}
-	if signal == unix.SIGPIPE { // which a tracer sees though it is ignored
-		t.count(Unread)
+	if signal == unix.SIGPIPE && info.code != byTkill { // by which a handler raises it again
+		t.lostReader(th)
 	}
 	admitted := t.arrives(th, info.arrival(), false)
 	if admitted {

@@ -80,7 +80,7 @@ const (
 	Exited = Events + iota
 	// Ended says that a signal other than SIGPIPE has ended one.
 	Ended
-	// Unread says that one has lost its reader.
+	// Unread says that one has lost a reader that it may have kept waiting.
 	Unread
 	// Kinds is how many events there are in all.
 	Kinds
@@ -331,6 +331,7 @@ type thread struct {
 
 	remainder *remainder // of its last call
 	finishing *finishing
+	feed      feed
 }
 
 func newTracer(opts Options, p Program) *tracer {
