@@ -25,11 +25,20 @@ type Candidate struct {
 	pairedWith *api.File
 }
 
-// Stems are the names of some files, without folders and extensions.
-type Stems map[string]bool
+// Stems has the names of some files, without folders, by each with any of its extensions left off. One that several share has none.
+type Stems map[string]string
 
 // Add takes a file's path.
-func (s Stems) Add(name string) { s[strings.TrimSuffix(path.Base(name), path.Ext(name))] = true }
+func (s Stems) Add(file string) {
+	name := strings.TrimSuffix(path.Base(file), path.Ext(file))
+	for stem, longer := name, ""; stem != longer; stem, longer = strings.TrimSuffix(stem, path.Ext(stem)), stem {
+		if other, taken := s[stem]; !taken || stem == name {
+			s[stem] = name
+		} else if other != name && other != stem {
+			s[stem] = ""
+		}
+	}
+}
 
 // separate reports whether two files are named after different ones.
 func (s Stems) separate(a, b *api.File) bool {
@@ -37,21 +46,22 @@ func (s Stems) separate(a, b *api.File) bool {
 	return x != "" && y != "" && x != y
 }
 
-// of returns the longest that a file's name has between separators, or nothing.
-func (s Stems) of(f *api.File) (longest string) {
+// of returns the name with the longest stem that a file's name has between separators, or nothing.
+func (s Stems) of(f *api.File) string {
+	var longest string
 	name, starts := path.Base(f.GetPath())+".", []int{0}
 	for end := 0; end < len(name) && len(s) > 0; end++ {
 		if !strings.Contains(separators, name[end:end+1]) {
 			continue
 		}
 		for _, start := range starts {
-			if end-start > len(longest) && s[name[start:end]] {
+			if end-start > len(longest) && s[name[start:end]] != "" {
 				longest = name[start:end]
 			}
 		}
 		starts = append(starts, end+1)
 	}
-	return longest
+	return s[longest]
 }
 
 // A Set is the files of one --friend.

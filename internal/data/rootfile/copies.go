@@ -23,32 +23,34 @@ import (
 // sampled is how many numbers of each column are.
 const sampled = 64
 
-// A sample has the first numbers in each column of a tree, as far as those can be read. They are rounded, since a copy may be.
-type sample map[string][]float32
+// A sample has the first numbers in each column of a tree, as far as those can be read. Unless only some
+// columns are asked for, they are rounded to 32 bits, since a copy may be.
+type sample map[string][]float64
 
 // Only its name tells a sum from a number that every range may repeat, such as a run's or a cross-section.
 var (
 	namesWeights = regexp.MustCompile(`(?i)sum|weight|^sow`)
 	namesSum     = regexp.MustCompile(`(?i)sum.*w|w.*sum|^sow|total.*weight`)
 	namesCount   = regexp.MustCompile(`(?i)count|total|events|nevt|ngen|processed`)
+	namesBooks   = regexp.MustCompile(`(?i)cuts|flow|sum|sow|weight|count|total|event|nevt|ngen|processed|norm|meta|info|book`)
 	namesLabel   = regexp.MustCompile(`(?i)run|lumi|xs|cross|id$|year|era$|^is|mass|energy|number|version|factor|eff`)
 )
 
-func sameNumbers(a, b []float32) bool {
+func sameNumbers(a, b []float64) bool {
 	both := min(len(a), len(b))
-	return slices.EqualFunc(a[:both], b[:both], func(x, y float32) bool { return cmp.Compare(x, y) == 0 }) // NaN stands for NaN
+	return slices.EqualFunc(a[:both], b[:both], func(x, y float64) bool { return cmp.Compare(x, y) == 0 }) // NaN stands for NaN
 }
 
 // repeats reports whether a column has the numbers of another, and those are not all 0.
-func repeats(values, original []float32) bool {
-	return len(values) > 0 && sameNumbers(values, original) && slices.ContainsFunc(original, func(v float32) bool { return v != 0 })
+func repeats(values, original []float64) bool {
+	return len(values) > 0 && sameNumbers(values, original) && slices.ContainsFunc(original, func(v float64) bool { return v != 0 })
 }
 
 // isCopyOf reports whether an object that is like another would count that one's numbers again.
 func (t tree) isCopyOf(original tree) bool {
 	ours, theirs, renamed := t.Sample, original.Sample, t.name() != original.name()
 	if t.Summed && !original.Summed {
-		return hasSumOf(ours[""], original)
+		return t.hasSumOf(original)
 	} else if t.Summed {
 		return isCopiedSum(ours[""], theirs[""], renamed)
 	}
@@ -77,18 +79,27 @@ func (t tree) isCopyOf(original tree) bool {
 }
 
 // hasSumOf reports whether a bin holds the total of one of a short tree's sums.
-func hasSumOf(bins []float32, original tree) bool {
+func (t tree) hasSumOf(original tree) bool {
+	bins := t.Sample[""]
 	for name, values := range original.Sample {
 		var total float64
 		for _, v := range values {
-			total += float64(v)
+			total += v
 		}
-		isTotal := func(bin float32) bool { return math.Abs(float64(bin)-total) < 3e-7*math.Abs(total) } // each was rounded
-		if int64(len(values)) == original.Entries && namesSum.MatchString(name) && total != 1 && slices.ContainsFunc(bins[:min(len(bins), firstBins)], isTotal) {
+		isTotal := func(bin float64) bool { return math.Abs(bin-total) < 3e-7*math.Abs(total) } // each was rounded
+		if int64(len(values)) == original.Entries && namesSum.MatchString(name) && !t.mayCount(total, original) && slices.ContainsFunc(bins[:min(len(bins), firstBins)], isTotal) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayCount reports whether a range's own histogram may well have a number in a bin: a small whole one, or with weights of 1 the file's number
+// of events, which a quarter of them reach with four objects each. One that keeps the books is not given that benefit.
+func (t tree) mayCount(n float64, original tree) bool {
+	const small, fewestBins = 1000, 3 + 2 // of a spectrum, with those beyond its ends
+	keepsBooks := namesBooks.MatchString(t.name()) || len(t.Sample[""]) < fewestBins
+	return n == 1 || n == math.Round(n) && !keepsBooks && (n < small || n == float64(original.longest))
 }
 
 // firstBins is where a histogram keeps a file's sums. Among all its bins, one might have that number by chance.
@@ -101,11 +112,11 @@ func (t tree) mayCopy(original tree) bool {
 
 // isCopiedSum compares two histograms' bins. Two ranges' own cannot both have all of the file's fullest bin,
 // so that one shows a copy in which other bins have been filled.
-func isCopiedSum(bins, original []float32, renamed bool) bool {
+func isCopiedSum(bins, original []float64, renamed bool) bool {
 	if len(original) == 0 {
 		return false
 	}
-	fullest := slices.Index(original, slices.MaxFunc(original, func(a, b float32) int { return cmp.Compare(max(a, -a), max(b, -b)) }))
+	fullest := slices.Index(original, slices.MaxFunc(original, func(a, b float64) int { return cmp.Compare(max(a, -a), max(b, -b)) }))
 	if fullest < 0 || fullest >= len(bins) || original[fullest] == 0 {
 		return false
 	}
@@ -173,6 +184,10 @@ func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []st
 		return nil, err
 	}
 	suspects := list(original, nil)
+	var longest int64
+	for _, t := range suspects {
+		longest = max(longest, t.Entries)
+	}
 	made = slices.DeleteFunc(made, func(m tree) bool { // a part of one tree is no copy of another
 		namesake := func(t tree) bool { return t.name() == m.name() }
 		isRenamed := !slices.ContainsFunc(suspects, namesake)
@@ -190,6 +205,7 @@ func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []st
 		suspects = withSamples
 	}
 	for _, t := range suspects {
+		t.longest = longest
 		if slices.ContainsFunc(made, func(m tree) bool { return m.mayCopy(t) && m.isCopyOf(t) }) {
 			paths = append(paths, t.Path)
 		}
@@ -204,6 +220,7 @@ type tree struct {
 	Summed  bool     // it is a histogram or a TParameter, whose numbers are the column ""
 	Columns []string // if set, only these of a TTree are sampled
 	Sample  sample
+	longest int64 // the most entries that a tree of its file has
 }
 
 func (t tree) name() string { return t.Path[strings.LastIndex(t.Path, "/")+1:] }
@@ -248,7 +265,7 @@ func trees(r io.ReaderAt, size int64, wanted []tree) (list []tree, err error) {
 }
 
 // summedNumbers returns the first bins of a histogram, or a number that stands for a TParameter's. It may panic.
-func summedNumbers(file *riofs.File, key *riofs.Key) (numbers []float32) {
+func summedNumbers(file *riofs.File, key *riofs.Key) (numbers []float64) {
 	const mostBins, largest = 4096, 1 << 20
 	const prime = 1<<24 - 3 // a float32 holds any remainder exactly
 	if key.ObjLen() > largest {
@@ -257,9 +274,9 @@ func summedNumbers(file *riofs.File, key *riofs.Key) (numbers []float32) {
 	data, _ := dataOf(file, key)
 	class, order := key.ClassName(), binary.BigEndian
 	if class == "TParameter<int>" || class == "TParameter<float>" { // which ends with its value
-		return []float32{float32(order.Uint32(data[len(data)-4:]) % prime)}
+		return []float64{float64(order.Uint32(data[len(data)-4:]) % prime)}
 	} else if strings.HasPrefix(class, "TParameter") {
-		return []float32{float32(order.Uint64(data[len(data)-8:]) % prime)}
+		return []float64{float64(order.Uint64(data[len(data)-8:]) % prime)}
 	}
 	// After its length and version come a TH1 or the like, which starts with its own length, and a TArray.
 	const head, lengthBits = 4 + 2, 1<<30 - 1
@@ -277,6 +294,9 @@ func summedNumbers(file *riofs.File, key *riofs.Key) (numbers []float32) {
 
 func sampleOf(file *riofs.File, key *riofs.Key, columns []string) (s sample) {
 	s = sample{}
+	if columns == nil {
+		defer s.round()
+	}
 	defer func() { _ = recover() }() // it has what could be read
 	if !isTree(*key) {
 		s[""] = summedNumbers(file, key)
@@ -284,6 +304,11 @@ func sampleOf(file *riofs.File, key *riofs.Key, columns []string) (s sample) {
 	}
 	if key.ClassName() == rntupleClass {
 		_ = s.addRNTuple(file, key, columns) // likewise
+		for name := range s {
+			if s["n"+name] != nil { // what was an array's counter in a tree
+				s["n"+name] = nil
+			}
+		}
 		return s
 	}
 	object, _ := key.Object() // likewise
@@ -299,6 +324,19 @@ func sampleOf(file *riofs.File, key *riofs.Key, columns []string) (s sample) {
 		}
 	}
 	return s
+}
+
+func (s sample) round() {
+	for name, values := range s {
+		s[name] = rounded(values)
+	}
+}
+
+func rounded(values []float64) (short []float64) {
+	for _, v := range values {
+		short = append(short, float64(float32(v)))
+	}
+	return short
 }
 
 // addBranch adds a branch that holds a number or an array of them.
@@ -320,16 +358,16 @@ func (s sample) addBranch(t rtree.Tree, branch rtree.Branch) {
 		return
 	}
 	defer reader.Close()
-	var values []float32
+	var values []float64
 	if reader.Read(func(rtree.RCtx) error { values = appendNumbers(values, value.Elem()); return nil }) == nil {
 		s[branch.Name()] = values[:min(len(values), sampled)]
 	}
 }
 
 // appendNumbers panics on anything but numbers.
-func appendNumbers(values []float32, v reflect.Value) []float32 {
+func appendNumbers(values []float64, v reflect.Value) []float64 {
 	if v.Kind() != reflect.Slice && v.Kind() != reflect.Array {
-		return append(values, float32(v.Convert(reflect.TypeFor[float64]()).Float()))
+		return append(values, v.Convert(reflect.TypeFor[float64]()).Float())
 	}
 	for i := range min(v.Len(), sampled) {
 		values = appendNumbers(values, v.Index(i))

@@ -94,6 +94,7 @@ func TestASumThatIsMovedIntoARangesOwnHistogramIsACopy(t *testing.T) {
 	file := func(name string) File { return fileOf(read(t, "testdata/skims/"+name+".root")) }
 	for pair, want := range map[[2]string][]string{
 		{"source-tree", "sums-of-runs"}: {"Runs"}, {"sums-squares", "sums-filled-on"}: {"cutflow"}, {"source-tree", "sums-own"}: nil, {"sums-squares", "sums-own"}: nil,
+		{"nano-source", "cutflow-9"}: nil, {"nano-source", "nano-own"}: nil, {"nano-unit", "pt-1200"}: nil, {"nano-unit", "cutflow-1200"}: {"Runs"}, {"nano-whole", "pt-2500"}: {"Runs"},
 	} {
 		if got, err := c.Copies(t.Context(), file(pair[0]), file(pair[1])); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%s: %q, %v", pair, got, err)

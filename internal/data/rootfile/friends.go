@@ -73,7 +73,7 @@ func (rd *Reader) compareEvents(ctx context.Context, file, friend File, own, oth
 	}
 	ours, err := numbers(file, own)
 	for _, name := range names {
-		if !sameNumbers(ours[name], theirs[name]) {
+		if a, b := ours[name], theirs[name]; !sameNumbers(a, b) && !sameNumbers(rounded(a), b) && !sameNumbers(a, rounded(b)) { // one may have only 32 bits
 			return BadFileError(fmt.Sprintf("its column %s differs from the input's, so it has other events, or another order", name))
 		}
 	}

@@ -21,6 +21,15 @@ func TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents(t *testing.T) {
 	}
 }
 
+func TestLargeEventNumbersAreComparedExactly(t *testing.T) {
+	file := func(name string) File { return fileOf(read(t, "testdata/skims/friend-"+name+".root")) }
+	for name, sound := range map[string]bool{"late": true, "late-rounded": true, "late-reversed": false} {
+		if _, err := new(Reader).Befriend(t.Context(), file("late"), file(name), ""); (err == nil) != sound {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestAnotherSamplesFileWithNoEventNumbersIsNoFriend(t *testing.T) {
 	file, other := fileOf(read(t, "testdata/skims/source-tree.root")), fileOf(read(t, "testdata/skims/friend-with-sum-tree.root"))
 	_, err := new(Reader).Befriend(t.Context(), file, other, "")

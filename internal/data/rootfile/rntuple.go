@@ -230,7 +230,7 @@ func (s sample) addRNTuple(file *riofs.File, key *riofs.Key, only []string) erro
 		if err != nil {
 			return err
 		}
-		values := make([]float32, min(count, sampled))
+		values := make([]float64, min(count, sampled))
 		for i := range int64(len(values)) {
 			var bits uint64
 			for b := range width {
@@ -240,7 +240,7 @@ func (s sample) addRNTuple(file *riofs.File, key *riofs.Key, only []string) erro
 				}
 				bits |= uint64(page[at]) << (8 * b)
 			}
-			values[i] = float32(number(bits))
+			values[i] = number(bits)
 		}
 		s[names[field]] = values
 	}

@@ -89,3 +89,14 @@ for name, trees in {
     with uproot.recreate(f"friend-{name}.root") as file:
         for tree, events in trees.items():
             file.mktree(tree, {"event": np.array(events)})
+LATE = 10**9 + np.arange(8)
+for name, events in {"late": LATE, "late-reversed": LATE[::-1].copy(), "late-rounded": LATE.astype("f4")}.items():
+    with uproot.recreate(f"friend-{name}.root") as file:
+        file.mkrntuple("Events", {"event": events})
+for name, sumw in {"source": 731.5, "own": 12.5, "unit": 1200.0, "whole": 2500.0}.items():
+    with uproot.recreate(f"nano-{name}.root") as file:
+        file.mkrntuple("Events", {"x": np.zeros(300 if name == "own" else 1200)})
+        file.mkrntuple("Runs", {"genEventSumw": np.array([sumw]), "nLHEScaleSumw": np.array([9]), "LHEScaleSumw": ak.Array([[1.1] * 9])})
+for name, count in (("cutflow", 9), ("cutflow", 1200), ("pt", 1200), ("pt", 2500)):
+    with uproot.recreate(f"{name}-{count}.root") as file:
+        file[name] = np.array([count, 5, 3], "f8"), np.arange(4.0)
