@@ -64,12 +64,12 @@ func checkFilled(options map[string]yaml.Node) error {
 	sources := []string{"dataset", "jobs", "input-task"} // of which even an empty list would become one job over nothing
 	isBlank := func(node *yaml.Node) bool {
 		node = cmp.Or(node.Alias, node)
-		return node.Kind == yaml.ScalarNode && strings.TrimSpace(node.Value) == ""
+		return node.Kind == yaml.ScalarNode && strings.TrimSpace(node.Value) == "" || node.Tag == "!!null"
 	}
 	for _, name := range slices.Sorted(maps.Keys(options)) {
 		given := options[name]
 		node := cmp.Or(given.Alias, &given)
-		blank := isBlank(node) || node.Tag == "!!null"
+		blank := isBlank(node)
 		if node.Kind == yaml.SequenceNode && !slices.Contains(mayHaveBlankWords, name) {
 			blank = slices.ContainsFunc(node.Content, isBlank) || len(node.Content) == 0 && slices.Contains(sources, name)
 		}
