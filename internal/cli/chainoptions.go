@@ -26,7 +26,7 @@ func (o *chainOptions) addFlags(f *pflag.FlagSet) {
 	f.Var(&o.InputTask, "input-task", "as --after, and run over that `TASK`'s outputs, never mixing their datasets or labels; may repeat")
 	f.StringVar(&o.Glob, "glob", "", "with --input-task, only the outputs that match `GLOB` (default all but stdout and stderr)")
 	f.BoolVar(&o.Gather, "gather", false, "with --input-task, give one job all the outputs; the file $TESS_INPUTS_FILE has each one's dataset and labels as JSON")
-	f.StringVar(&o.SkipFailed, "skip-failed", "", "be done without up to `N` steps that fail for good, or a share such as 1%, rounded down; with --entries it counts files; manifests list them (default 0)")
+	f.StringVar(&o.SkipFailed, "skip-failed", "", "be done without up to `N` steps that fail for good, or a share such as 1%, rounded down; a file that is left out whole is one step; manifests list them (default 0)")
 	f.BoolVar(&o.HardTime, "hard-time", false, "fail a job that runs out of --time, instead of trying again with twice as much")
 }
 

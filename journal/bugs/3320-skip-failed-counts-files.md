@@ -1,13 +1,15 @@
-# With `--entries`, `--skip-failed 1` left out 20 ranges
+# 3320: with `--entries`, `--skip-failed 1` left out 20 ranges
 
 **Found by** an independent model tester of the promises.
 
-**How it showed.** Twenty of a file's 25 ranges failed. The task was done, and said that one step was left out. The manifest named all twenty, and was not complete.
+**How it showed.** Twenty of a file's 25 ranges failed. The task was done, and said that one step was left out.
 
-**Cause.** With `--entries` the allowance counts files, and neither the manual nor the flag's help said so.
+**Cause.** With `--entries` the allowance counted files.
 
-**Fix.** Both now say so, but the counting is unchanged, and the summary still calls such a file a step. I worked out how to count ranges, and did not build it. Only pilots know how many ranges a file has, so a job that failed for having too many bad ones would count as one step, and all 25 would be left out.
+**Fix.** With `--entries-per-step`, each range that is left out counts. A job that fails for leaving out too many fails its task, and cannot come within the allowance by losing its whole file.
 
-**Test.** `TestTwoRangesOfOneFileThatAreLeftOut` is expected to fail.
+A file that is left out whole still counts once: an unreadable one has no ranges, and `--skip-failed 1` has always gone on past one bad file. Where tess sizes the ranges a file counts once too, since their number follows the clock. A first answer changed only the manual.
 
-**Cost.** None.
+**Test.** `userapi.TestRangesThatAreLeftOutOrSampled`, `queue.TestEachRangeCountsUnlessItsWholeFileIsLeftOut`.
+
+**Cost.** Two fields in the log, behind this release's gate, so tasks from before count as they did. A task with several bad ranges in one file needs a larger allowance.

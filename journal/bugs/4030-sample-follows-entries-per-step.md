@@ -1,10 +1,13 @@
-# With `--entries-per-step`, `--sample` takes other entries, which may all lie at the start of each file.
+# 4030: with `--entries-per-step`, `--sample` took other entries
 
-**Found by** an independent model tester of the clients. **Open.** This is its report.
+**Found by** an independent model tester of the clients.
 
-- Rank 2, WRONG. On 5851f63e.
-- Trigger: Two options: `--sample 1%` with `--entries-per-step`, which python.md advises for repeatable seeds.
-- Seen: Of 100,000 entries the plain sample lies from 1458 to 91557. With entries_per_step=1000 it is one block, 1458 to 2457, so it always lies in the file's first tenth. Also seen in many random tasks.
-- Cause: internal/site/entries/ranges.go `First` rounds to whole units of PerRun over the whole sample, while sample.go `Range` picks the stretch by step. Fix: divide the sample into stretches first, and cut each by PerRun. Another cause than 4022.
-- Runs: 2 of 2. The control passes.
-- Script: `4030-sample-follows-entries-per-step.py`
+**How it showed.** A sample of 1% of 100,000 entries lay from 1,458 to 91,557, but with ranges of 1,000 it was one block in the file's first tenth.
+
+**Cause.** The sample was cut into ranges first, and each range then went to a stretch.
+
+**Fix.** The stretches are those of the plain sample, and each is cut into ranges.
+
+**Test.** `entries.TestASampleIsTheSameWithFixedRanges`, `userapi.TestRangesThatAreLeftOutOrSampled`.
+
+**Cost.** A new field of the program says so, since the attempts of a job must agree. Such a task waits for pilots of this release, and the last range of each stretch may be short. Tasks from before the matchmakers' upgrade keep the old cut.

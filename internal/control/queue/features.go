@@ -31,6 +31,7 @@ func (c *Command) past07() bool {
 	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetAdopt().GetBegun() }) ||
 		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return a.GetRemoved() > 0 || a.GetFound() > 0 }) ||
 		c.GetControl().GetWary() ||
+		c.GetSubmit().GetInfo().GetCountsRanges() || c.GetSubmit().GetInfo().GetTakesRangeSeeds() ||
 		c.GetVersion() == formatPast07
 }
 

@@ -2482,7 +2482,9 @@ type Info struct {
 	SeedsPerJob     uint32                 `protobuf:"varint,302,opt,name=seeds_per_job,json=seedsPerJob,proto3" json:"seeds_per_job,omitempty"`
 	With            []*Common              `protobuf:"bytes,303,rep,name=with,proto3" json:"with,omitempty"` // these two are the spec's, as the leader has read them. Files may come only when the task starts.
 	Friends         []string               `protobuf:"bytes,304,rep,name=friends,proto3" json:"friends,omitempty"`
-	StartFailure    string                 `protobuf:"bytes,305,opt,name=start_failure,json=startFailure,proto3" json:"start_failure,omitempty"` // why its jobs failed without starting
+	CountsRanges    bool                   `protobuf:"varint,570,opt,name=counts_ranges,json=countsRanges,proto3" json:"counts_ranges,omitempty"`            // against may_skip, each range that is left out of a file counts, unless all are
+	TakesRangeSeeds bool                   `protobuf:"varint,571,opt,name=takes_range_seeds,json=takesRangeSeeds,proto3" json:"takes_range_seeds,omitempty"` // its seeds come from Counters.range_seeds
+	StartFailure    string                 `protobuf:"bytes,305,opt,name=start_failure,json=startFailure,proto3" json:"start_failure,omitempty"`             // why its jobs failed without starting
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2816,6 +2818,20 @@ func (x *Info) GetFriends() []string {
 		return x.Friends
 	}
 	return nil
+}
+
+func (x *Info) GetCountsRanges() bool {
+	if x != nil {
+		return x.CountsRanges
+	}
+	return false
+}
+
+func (x *Info) GetTakesRangeSeeds() bool {
+	if x != nil {
+		return x.TakesRangeSeeds
+	}
+	return false
 }
 
 func (x *Info) GetStartFailure() string {
@@ -3274,24 +3290,25 @@ func (x *Cause) GetExitCode() int32 {
 
 // History appears when a job is first bound or changed by itself.
 type History struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Runs         []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // oldest first; the oldest interrupted ones are dropped from a long list
-	LastAttempt  uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
-	Tries        uint32                 `protobuf:"varint,3,opt,name=tries,proto3" json:"tries,omitempty"`
-	Losses       uint32                 `protobuf:"varint,4,opt,name=losses,proto3" json:"losses,omitempty"`                           // since it last made progress
-	LostPilots   uint32                 `protobuf:"varint,5,opt,name=lost_pilots,json=lostPilots,proto3" json:"lost_pilots,omitempty"` // of losses, those on another pilot than the attempt before
-	SavedS       float64                `protobuf:"fixed64,6,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`
-	MemoryRaises uint32                 `protobuf:"varint,7,opt,name=memory_raises,json=memoryRaises,proto3" json:"memory_raises,omitempty"` // each doubles the request
-	TimeRaises   uint32                 `protobuf:"varint,8,opt,name=time_raises,json=timeRaises,proto3" json:"time_raises,omitempty"`
-	DiskRaises   uint32                 `protobuf:"varint,9,opt,name=disk_raises,json=diskRaises,proto3" json:"disk_raises,omitempty"`
-	Reason       string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	SinceMs      int64                  `protobuf:"varint,11,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // when it began to wait or be held
-	Files        []uint64               `protobuf:"varint,12,rep,packed,name=files,proto3" json:"files,omitempty"`             // of an unblocked job
-	Sizes        []int64                `protobuf:"varint,13,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Removed      bool                   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
-	Cause        *Cause                 `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
-	SinceAge     int64                  `protobuf:"varint,16,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
-	Skipped      []*api.Omission        `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"` // steps that it committed without
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Runs           []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // oldest first; the oldest interrupted ones are dropped from a long list
+	LastAttempt    uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	Tries          uint32                 `protobuf:"varint,3,opt,name=tries,proto3" json:"tries,omitempty"`
+	Losses         uint32                 `protobuf:"varint,4,opt,name=losses,proto3" json:"losses,omitempty"`                           // since it last made progress
+	LostPilots     uint32                 `protobuf:"varint,5,opt,name=lost_pilots,json=lostPilots,proto3" json:"lost_pilots,omitempty"` // of losses, those on another pilot than the attempt before
+	SavedS         float64                `protobuf:"fixed64,6,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`
+	MemoryRaises   uint32                 `protobuf:"varint,7,opt,name=memory_raises,json=memoryRaises,proto3" json:"memory_raises,omitempty"` // each doubles the request
+	TimeRaises     uint32                 `protobuf:"varint,8,opt,name=time_raises,json=timeRaises,proto3" json:"time_raises,omitempty"`
+	DiskRaises     uint32                 `protobuf:"varint,9,opt,name=disk_raises,json=diskRaises,proto3" json:"disk_raises,omitempty"`
+	Reason         string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	SinceMs        int64                  `protobuf:"varint,11,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // when it began to wait or be held
+	Files          []uint64               `protobuf:"varint,12,rep,packed,name=files,proto3" json:"files,omitempty"`             // of an unblocked job
+	Sizes          []int64                `protobuf:"varint,13,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Removed        bool                   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
+	Cause          *Cause                 `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
+	SinceAge       int64                  `protobuf:"varint,16,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
+	Skipped        []*api.Omission        `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"`                                         // steps that it committed without
+	SkippedTooMany bool                   `protobuf:"varint,570,opt,name=skipped_too_many,json=skippedTooMany,proto3" json:"skipped_too_many,omitempty"` // it has failed for that, in a task that counts ranges
 	// Once the job has been cut, and until it ends: in step order, and last the merge. The counts above are then the highest of theirs.
 	Pieces        []*PieceState `protobuf:"bytes,30,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	Home          string        `protobuf:"bytes,31,opt,name=home,proto3" json:"home,omitempty"`          // the region where parts are gathered
@@ -3448,6 +3465,13 @@ func (x *History) GetSkipped() []*api.Omission {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *History) GetSkippedTooMany() bool {
+	if x != nil {
+		return x.SkippedTooMany
+	}
+	return false
 }
 
 func (x *History) GetPieces() []*PieceState {
@@ -4815,7 +4839,8 @@ type Counters struct {
 	VisitsClosedAge int64      `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
 	UsageArchives   uint64     `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
 	DroppedCopies   uint64     `protobuf:"varint,140,opt,name=dropped_copies,json=droppedCopies,proto3" json:"dropped_copies,omitempty"`
-	Seeds           *api.Seeds `protobuf:"bytes,300,opt,name=seeds,proto3" json:"seeds,omitempty"` // the next that a task would get
+	Seeds           *api.Seeds `protobuf:"bytes,300,opt,name=seeds,proto3" json:"seeds,omitempty"`                             // the next that a task would get
+	RangeSeeds      *api.Seeds `protobuf:"bytes,570,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"` // likewise, for one that goes by entries
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4930,6 +4955,13 @@ func (x *Counters) GetDroppedCopies() uint64 {
 func (x *Counters) GetSeeds() *api.Seeds {
 	if x != nil {
 		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Counters) GetRangeSeeds() *api.Seeds {
+	if x != nil {
+		return x.RangeSeeds
 	}
 	return nil
 }
@@ -5393,7 +5425,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\v\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\v\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -5444,6 +5476,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\rseeds_per_job\x18\xae\x02 \x01(\rR\vseedsPerJob\x12*\n" +
 	"\x04with\x18\xaf\x02 \x03(\v2\x15.tess.queue.v1.CommonR\x04with\x12\x19\n" +
 	"\afriends\x18\xb0\x02 \x03(\tR\afriends\x12$\n" +
+	"\rcounts_ranges\x18\xba\x04 \x01(\bR\fcountsRanges\x12+\n" +
+	"\x11takes_range_seeds\x18\xbb\x04 \x01(\bR\x0ftakesRangeSeeds\x12$\n" +
 	"\rstart_failure\x18\xb1\x02 \x01(\tR\fstartFailure\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
@@ -5497,7 +5531,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"expiresAge\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\x90\x05\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xbb\x05\n" +
 	"\aHistory\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tess.queue.v1.RunR\x04runs\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x14\n" +
@@ -5519,7 +5553,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12*\n" +
 	"\x05cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\x05cause\x12\x1b\n" +
 	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\x12+\n" +
-	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x121\n" +
+	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x12)\n" +
+	"\x10skipped_too_many\x18\xba\x04 \x01(\bR\x0eskippedTooMany\x121\n" +
 	"\x06pieces\x18\x1e \x03(\v2\x19.tess.queue.v1.PieceStateR\x06pieces\x12\x12\n" +
 	"\x04home\x18\x1f \x01(\tR\x04home\x12\x1a\n" +
 	"\breleased\x18< \x01(\bR\breleased\x12\x19\n" +
@@ -5634,7 +5669,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tfirst_day\x18\x03 \x01(\rR\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\">\n" +
 	"\bAccounts\x122\n" +
-	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\x86\x03\n" +
+	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xb8\x03\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -5649,7 +5684,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\x12%\n" +
 	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\x12&\n" +
 	"\x0edropped_copies\x18\x8c\x01 \x01(\x04R\rdroppedCopies\x12%\n" +
-	"\x05seeds\x18\xac\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\"|\n" +
+	"\x05seeds\x18\xac\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x120\n" +
+	"\vrange_seeds\x18\xba\x04 \x01(\v2\x0e.tess.v1.SeedsR\n" +
+	"rangeSeeds\"|\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -5856,11 +5893,12 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	74, // 87: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
 	53, // 88: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
 	70, // 89: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	70, // 90: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }

@@ -62,7 +62,7 @@ func (s *step) jump(c *Restored) (j jump) {
 // remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
 	jump := s.jump(c)
-	s.counters.Seeds = c.GetSeeds()
+	s.counters.Seeds, s.counters.RangeSeeds = c.GetSeeds(), nil
 	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
 	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
 	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)

@@ -16,14 +16,19 @@ func (i *Info) GivesMore() bool {
 }
 
 // takeSeeds gives a task numbers that no other has had under their key. When they run out, the task's own key starts them anew.
+// Tasks that go by entries take thousands for each file, so they have a key of their own, and do not use up the others'.
 func (c *Counters) takeSeeds(info *Info, count uint64) {
+	next := &c.Seeds
+	if info.GetTakesRangeSeeds() {
+		next, count = &c.RangeSeeds, uint64(info.GetSpan())*uint64(info.GetSeedsPerJob())
+	}
 	if count == 0 {
 		return
 	}
-	if c.GetSeeds() != nil && c.GetSeeds().GetFirst()+count <= api.MaxSeed {
-		info.Seeds = c.GetSeeds()
+	if *next != nil && (*next).GetFirst()+count <= api.MaxSeed {
+		info.Seeds = *next
 	}
-	c.Seeds = &api.Seeds{Key: info.GetSeeds().GetKey(), First: info.GetSeeds().GetFirst() + count}
+	*next = &api.Seeds{Key: info.GetSeeds().GetKey(), First: info.GetSeeds().GetFirst() + count}
 }
 
 // SeedsOf is nil unless the task has seeds.

@@ -21,3 +21,19 @@ func TestSeedsAfterTheGridHasRunOutOfThem(t *testing.T) {
 	}
 	bugtest.Shows(t, len(distinct) < 2*steps, "3325: two tasks in a row share seeds", len(distinct))
 }
+
+func TestTasksThatGoByEntriesShareNoSeedsAndSpareTheOthers(t *testing.T) {
+	const files = 10
+	var c Counters
+	distinct := map[uint64]bool{}
+	for task := range uint64(2) {
+		info := &Info{Seeds: &api.Seeds{Key: task}, Span: files, SeedsPerJob: api.EntrySteps, TakesRangeSeeds: true}
+		c.takeSeeds(info, 0)
+		for step := range files * api.EntrySteps {
+			distinct[info.SeedsOf(0).Of(step)] = true
+		}
+	}
+	if len(distinct) != 2*files*api.EntrySteps || c.GetSeeds() != nil {
+		t.Errorf("they have %d distinct seeds, and the others' are at %v", len(distinct), c.GetSeeds())
+	}
+}

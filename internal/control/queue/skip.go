@@ -11,7 +11,8 @@ import (
 )
 
 // A task with --skip-failed has one allowance, which its retries share. The steps that committed jobs left out count
-// against it, and so do all the steps of a job that failed. With --entries a file counts as one step.
+// against it, and so do all the steps of a job that failed. With --entries a file counts as one step,
+// unless the task counts ranges and has kept some of the file's.
 
 // Allowance is how many of so many steps a spec lets fail.
 func Allowance(spec *api.TaskSpec, steps uint64) uint32 {
@@ -47,7 +48,8 @@ func (v *View) steps(job uint32) (uint32, error) {
 }
 
 // lostSteps counts what a failed task leaves out, and reports whether that is within an allowance and leaves any result.
-func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32) (lost uint32, within bool, err error) {
+// If that is its own, a job that has failed for overspending it does not come within it by losing its whole files.
+func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32, own bool) (lost uint32, within bool, err error) {
 	sum := uint64(s.GetSkippedSteps())
 	if sum+uint64(s.GetFailed()) > uint64(allowance) || s.GetCommitted() == 0 {
 		return 0, false, nil
@@ -57,9 +59,14 @@ func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32) (lost uint3
 		return 0, false, err
 	}
 	err = chain.Each(0, Failed, func(v *View, job uint32) (bool, error) {
-		steps, err := v.steps(job)
-		sum += uint64(steps)
-		return sum <= uint64(allowance), err
+		j, err := v.Job(job)
+		if err != nil {
+			return false, err
+		}
+		if sum += uint64(CountSteps(v.Info.GetSpec().GetProgram(), j.Plan)); own && j.History.GetSkippedTooMany() {
+			sum += uint64(allowance)
+		}
+		return sum <= uint64(allowance), nil
 	})
 	return uint32(sum), sum <= uint64(allowance) && err == nil, err
 }
@@ -78,7 +85,7 @@ func Tolerates(r pebble.Reader, merge *api.TaskSpec, source *api.TaskStatus) (bo
 			return true, err
 		})
 	}
-	_, within, lostErr := lostSteps(r, source, Allowance(merge, all))
+	_, within, lostErr := lostSteps(r, source, Allowance(merge, all), false)
 	return within, cmp.Or(err, lostErr)
 }
 
@@ -99,12 +106,16 @@ func (s *step) finalFailure(t *task, h *History, r *api.Report) (reason string) 
 	steps, err := v.steps(r.GetId().GetJob())
 	s.Check(err)
 	count, whole := countSkipped(v.Info.GetSpec().GetProgram(), r.GetSkipped())
+	if v.Info.GetCountsRanges() {
+		count = countRanges(r.GetSkipped())
+	}
 	first := r.GetSkipped()[0].GetReason()
 	switch used := s.skippedSoFar(t); {
 	case whole >= steps:
 		reason = "every step failed; the first: " + first
 	case used+uint64(count) > uint64(t.progress.GetMaySkip()):
 		reason = fmt.Sprintf("%d steps of the task have failed, and --skip-failed allows %d: %s", used+uint64(count), t.progress.GetMaySkip(), first)
+		h.SkippedTooMany = v.Info.GetCountsRanges()
 	default:
 		t.progress.Skipped += count
 		for _, skipped := range r.GetSkipped() {
@@ -128,6 +139,23 @@ func countSkipped(program *api.Program, runs []*api.Skipped) (touched, whole uin
 		sum += last + 1 - run.GetStep()
 	}
 	return touched, sum / unit
+}
+
+// countRanges counts some runs, but only one for each file that they cover.
+func countRanges(runs []*api.Skipped) (count uint32) {
+	steps, ranges := map[uint32]uint32{}, map[uint32]uint32{} // by file
+	for _, run := range runs {
+		file := run.GetStep() / api.EntrySteps
+		steps[file] += run.GetEndStep() - run.GetStep()
+		ranges[file]++
+	}
+	for file := range steps {
+		if steps[file] >= api.EntrySteps {
+			ranges[file] = 1
+		}
+		count += ranges[file]
+	}
+	return count
 }
 
 func (s *step) skippedSoFar(t *task) (steps uint64) {

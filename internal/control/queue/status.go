@@ -96,7 +96,7 @@ func (all *Statuses) sum(task uint64, first *Progress) (standing, error) {
 		s.State = Done
 	default:
 		s.State = Failed
-		lost, within, err := lostSteps(all.r, s.TaskStatus, maySkip)
+		lost, within, err := lostSteps(all.r, s.TaskStatus, maySkip, true)
 		if within {
 			s.State, s.SkippedSteps = Done, lost
 		}

@@ -222,6 +222,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	planned := &draft{}
 	result, err := svc.submit(ctx, req.GetKey(), digest, svc.Queue.Room, func(r pebble.Reader, t *draft) error {
 		planned, t.info.Spec = t, frozen
+		t.planRanges(svc.Known(queue.Mended))
 		for _, job := range spec.GetJobs() {
 			if err := svc.checkSites(job.GetNeeds()); err != nil {
 				return err

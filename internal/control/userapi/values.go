@@ -96,7 +96,7 @@ func (t *draft) seed(plan *queue.Plan) error {
 	}
 	needNights(spec)
 	t.info.SeedsPerJob = max(t.info.GetSeedsPerJob(), uint32(api.StepsOf(spec.GetProgram(), plan.GetArgs(), plan.GetSizes()).Count()))
-	// Each file under --entries has thousands of steps, of which few begin a range. They would use up the grid's numbers.
+	// Each file under --entries has thousands of steps, of which few begin a range. They would use up the other tasks' numbers.
 	if t.seal.Seeds = uint64(plan.GetJob()+1) * uint64(t.info.GetSeedsPerJob()); spec.GetProgram().GetEntries() != "" {
 		t.seal.Seeds = 0
 	}

@@ -15,8 +15,10 @@ type Division struct {
 	PerRun int64
 	// LeftOut is how many more entries the file has, if these are a sample. First then counts only those of the sample.
 	LeftOut int64
-	windows int     // the sample's stretches
-	phase   float64 // from 0 up to 1: where they lie
+	// ByStretch has PerRun cut each stretch of a sample by itself, so that it is the same sample as without.
+	ByStretch bool
+	windows   int     // the sample's stretches
+	phase     float64 // from 0 up to 1: where they lie
 }
 
 // Ranges is into how many the entries can be cut. With PerRun, it must not be more than Steps.
@@ -26,6 +28,9 @@ func (d Division) unit() int64 { return min(cmp.Or(d.PerRun, 1), max(d.Entries, 
 
 // First returns a step's first entry, and for Steps the number of entries. Many steps may have none.
 func (d Division) First(step int) int64 {
+	if d.ByStretch && d.LeftOut > 0 && step < d.Steps {
+		return d.firstInStretch(step)
+	}
 	return min(divideUp(d.Ranges()*int64(step), int64(d.Steps))*d.unit(), d.Entries)
 }
 

@@ -29,5 +29,16 @@ func (d Division) windowEnd(step int) int {
 	if d.LeftOut == 0 {
 		return d.Steps
 	}
-	return int(divideUp(int64(step*d.windows/d.Steps+1)*int64(d.Steps), int64(d.windows)))
+	return d.windowStart(step*d.windows/d.Steps + 1)
+}
+
+func (d Division) windowStart(window int) int {
+	return int(divideUp(int64(window)*int64(d.Steps), int64(d.windows)))
+}
+
+// firstInStretch is First, with ByStretch.
+func (d Division) firstInStretch(step int) int64 {
+	start, end, plain := d.windowStart(step*d.windows/d.Steps), d.windowEnd(step), Division{Entries: d.Entries, Steps: d.Steps}
+	stretch := Division{Entries: plain.First(end) - plain.First(start), Steps: end - start, PerRun: d.PerRun}
+	return plain.First(start) + stretch.First(step-start)
 }

@@ -88,14 +88,32 @@ func TestASampleOfNoEntryGivesNoEmptyRange(t *testing.T) {
 }
 
 func TestASampleIsTheSameWithFixedRanges(t *testing.T) {
-	lastOf := func(perRun int64) (last int64) {
-		d := Division{Entries: 100_000, Steps: 10_000, PerRun: perRun}.Sample(0.01, 8, "a")
-		for step, end := 0, 0; step < d.Steps; step = end {
-			if end = d.Reach(step, d.Steps, d.Entries); d.Runs(step, end) {
-				_, last = d.Range(step, end)
+	rapid.Check(t, func(t *rapid.T) {
+		plain := Division{Entries: rapid.Int64Range(0, 20_000).Draw(t, "entries"), Steps: 400}.
+			Sample(rapid.Float64Range(0.001, 1).Draw(t, "share"), 8, rapid.String().Draw(t, "name"))
+		fixed := plain
+		fixed.PerRun, fixed.ByStretch = rapid.Int64Range(50, 5000).Draw(t, "fixed"), true
+		take := func(d Division, limit func(step int) int) (taken, firsts []int64) {
+			for step, end := 0, 0; step < d.Steps; step = end {
+				end = d.Reach(step, limit(step), d.Entries)
+				first, last := d.Range(step, end)
+				if end <= step || d.PerRun > 0 && last-first > d.PerRun {
+					t.Fatalf("the steps %d to %d have the entries %d to %d", step, end, first, last)
+				} else if first < last {
+					firsts = append(firsts, first)
+				}
+				for ; first < last; first++ {
+					taken = append(taken, first)
+				}
 			}
+			return taken, firsts
 		}
-		return last
-	}
-	bugtest.Shows(t, lastOf(1000) < lastOf(0)/2, "4030: with --entries-per-step a sample takes other entries", lastOf(1000))
+		uncut := func(int) int { return plain.Steps }
+		want, _ := take(plain, uncut)
+		whole, ranges := take(fixed, uncut)
+		cut, cutRanges := take(fixed, func(step int) int { return rapid.IntRange(step+1, plain.Steps).Draw(t, "limit") })
+		if !slices.Equal(whole, want) || !slices.Equal(cut, want) || !slices.Equal(ranges, cutRanges) {
+			t.Fatalf("its ranges start at %v, or if it is cut at %v", ranges, cutRanges)
+		}
+	})
 }

@@ -55,6 +55,7 @@ func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entri
 		return d, fault.Blame("cannot count the entries of %s (--entries): %v", tree, bad)
 	}
 	if share := a.b.GetProgram().GetSample(); share > 0 {
+		d.ByStretch = a.b.GetProgram().GetCutsStretches()
 		d = d.Sample(share, int(a.b.GetProgram().GetSampleStretches()), fmt.Sprint(in.GetFile().GetPath(), " ", in.GetFile().GetSize()))
 	}
 	if err == nil && d.PerRun > 0 && d.Ranges() > int64(steps) {

@@ -1,7 +1,6 @@
 package saves
 
 import (
-	"slices"
 	"time"
 
 	"example.org/tess/api"
@@ -108,19 +107,28 @@ func (p *Progress) SetState(state []outputs.File) {
 }
 
 // SkippedRanges is Skipped, for a whole job that goes by entries. Where a job is cut, steps with no entries may fall in runs of their own. If the program
-// failed on all the others, they count as left out too, as they would in the whole job, which then fails.
+// failed on all the others of the job or of a file, they count as left out too, as they would if it were not cut.
 func (p *Progress) SkippedRanges() []*api.Skipped {
-	list := p.Skipped()
-	worked := slices.ContainsFunc(p.Done, func(f Finished) bool { return f.Skipped == nil && !f.WasIdle() })
-	if worked {
-		return list
-	}
-	end := uint32(p.Next())
-	for i, run := range slices.Backward(list) {
-		if i == 0 {
-			run.Step = 0
+	list, worked := p.Skipped(), map[uint32]bool{} // by file
+	for _, f := range p.Done {
+		if f.Skipped == nil && !f.WasIdle() {
+			worked[uint32(f.End-1)/api.EntrySteps] = true
 		}
-		run.EndStep, end = end, run.GetStep()
+	}
+	for i, run := range list {
+		file := run.GetStep() / api.EntrySteps
+		first, end := file*api.EntrySteps, (file+1)*api.EntrySteps
+		if worked[file] {
+			continue
+		} else if len(worked) == 0 {
+			first, end = 0, uint32(p.Next())
+		}
+		if i == 0 || list[i-1].GetStep() < first {
+			run.Step = first
+		}
+		if run.EndStep = end; i+1 < len(list) {
+			run.EndStep = min(end, list[i+1].GetStep())
+		}
 	}
 	return list
 }
