@@ -76,7 +76,7 @@ func Dir(dir string) (*Lock, error) {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	return Take(filepath.Join(dir, fileName), Terms{beat, func(h Holder) bool { return h.Host == hostname() && Silence(beat)(h) }})
+	return Take(filepath.Join(dir, fileName), Terms{beat, func(h Holder) bool { return h.mayBeHere() && Silence(beat)(h) }})
 }
 
 // Take locks a folder by way of a file in it, which it creates if need be.
@@ -87,7 +87,7 @@ func take(path string, terms Terms, placeOf func(string) string) (*Lock, error) 
 	if err != nil {
 		return nil, err
 	}
-	l := &Lock{File: f, marks: path + marksSuffix, self: Holder{Host: hostname(), PID: os.Getpid(), place: rand.Text()}}
+	l := &Lock{File: f, marks: path + marksSuffix, self: Holder{Host: hostname(), PID: os.Getpid(), place: rand.Text(), machine: machineID()}}
 	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 		f.Close()
 		return nil, fmt.Errorf("%w %s", ErrHeld, filepath.Dir(path))

@@ -3,6 +3,7 @@ package dirlock
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"net/url"
 	"os"
@@ -20,8 +21,9 @@ type Holder struct {
 	// Seen is its last beat, by its own clock.
 	Seen time.Time
 
-	place string // see placeOf
-	nonce string
+	place   string // see placeOf
+	nonce   string
+	machine string // see machineID; empty if it is not known
 }
 
 func (h Holder) renewed() Holder {
@@ -30,13 +32,16 @@ func (h Holder) renewed() Holder {
 }
 
 func (h Holder) name() string {
-	return fmt.Sprintf("%d,%d,%s,%s,%s", h.PID, h.Seen.Unix(), h.place, h.nonce, url.QueryEscape(h.Host))
+	return fmt.Sprintf("%d,%d,%s,%s,%s,%s", h.PID, h.Seen.Unix(), h.place, h.nonce, url.QueryEscape(h.Host), h.machine)
 }
 
 func parseHolder(name string) (h Holder, ok bool) {
 	var seen int64
 	if _, err := fmt.Sscan(strings.ReplaceAll(name, ",", " "), &h.PID, &seen, &h.place, &h.nonce, &h.Host); err != nil {
 		return h, false
+	}
+	if fields := strings.Split(name, ","); len(fields) > 5 {
+		h.machine = fields[5]
 	}
 	host, err := url.QueryUnescape(h.Host)
 	h.Host, h.Seen = host, time.Unix(seen, 0)
@@ -48,6 +53,23 @@ func hostname() string {
 		return host
 	}
 	return "?"
+}
+
+// machineID tells this machine from another of its name, across restarts. It is empty where the next start may have another,
+// as in a container, or with the system's files in memory.
+var machineID = func() string {
+	const file = "/etc/machine-id"
+	id, err := os.ReadFile(file)
+	if err != nil || len(bytes.TrimSpace(id)) != 32 || !slices.Contains(lastingDisks, kindOf(file)) {
+		return ""
+	}
+	return fmt.Sprintf("%.6x", sha256.Sum256(append(id, "tess"...))) // the id itself is not for other users' eyes
+}
+
+// mayBeHere reports whether a holder may have been on this machine.
+func (h Holder) mayBeHere() bool {
+	id := machineID()
+	return h.Host == hostname() && (h.machine == id || h.machine == "" || id == "")
 }
 
 // localDisk is the place of every lock on a disk that only one kernel at a time can mount.
@@ -68,10 +90,16 @@ func placeOf(path string) string {
 
 // Local reports whether path is on a kind of file system that is known to be this machine's own.
 func Local(path string) bool {
-	const zfs, bcachefs = 0x2fc12fc1, 0xca451a4e
+	return slices.Contains(append([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}, lastingDisks...), kindOf(path))
+}
+
+const zfs, bcachefs = 0x2fc12fc1, 0xca451a4e
+
+var lastingDisks = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfs, bcachefs}
+
+// kindOf returns the number of a path's kind of file system, or 0.
+func kindOf(path string) uint32 {
 	var fs unix.Statfs_t
-	return unix.Statfs(path, &fs) == nil && slices.Contains([]uint32{
-		unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfs, bcachefs,
-		unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC,
-	}, uint32(fs.Type)) //nolint:gosec // Linux's own numbers have 32 bits
+	_ = unix.Statfs(path, &fs)
+	return uint32(fs.Type) //nolint:gosec // Linux's own numbers have 32 bits
 }
