@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,12 +65,13 @@ type Client struct {
 	calls     *liveness.Client
 	racer     *Racer
 	directory func() *api.Directory
+	arrivals  *sync.Map // by store
 }
 
 // New returns a client of the directory's stores. client must trust stores and have no timeout.
 func New(client *http.Client, directory func() *api.Directory) *Client {
 	calls := liveness.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)})
-	c := &Client{calls: calls, directory: directory}
+	c := &Client{calls: calls, directory: directory, arrivals: new(sync.Map)}
 	c.racer = NewRacer(calls, c.Patience)
 	return c
 }
@@ -97,6 +99,7 @@ type try struct {
 	later      []*api.Node // those that would be tried next
 	patience   time.Duration
 	progressed atomic.Bool // set by the call if it got further than any before
+	outrun     time.Time   // set by a fetch that timed out: when its store last sent bytes of another object
 }
 
 // try calls do for each store in turn, round after round, until it succeeds or cannot.
@@ -135,6 +138,9 @@ func (c *Client) try(ctx context.Context, order func(*api.Directory) []*api.Node
 			failures = append(failures, fmt.Errorf("%s: %w", s.GetName(), err))
 			if t.progressed.Load() || failing.IsZero() {
 				failing = time.Now()
+			}
+			if t.outrun.After(failing) { // the link is full of this client's other fetches, and this one's turn will come
+				failing = t.outrun
 			}
 			if c.GiveUpAfter > 0 && time.Since(failing) > c.GiveUpAfter {
 				return fmt.Errorf("%w: %w", ErrUnreachable, errors.Join(failures...))

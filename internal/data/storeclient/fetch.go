@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
@@ -226,13 +229,16 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 		defer func() {
 			err = timing.End(err)
 			moved = moved || errors.Is(err, liveness.ErrSlow)
+			if last, ok := c.arrivals.Load(t.store.GetName()); ok && starved(err) && last.(arrival).query != query {
+				t.outrun = last.(arrival).at
+			}
 		}()
 		stream.Open = func(offset int64) (io.ReadCloser, error) {
 			req.From, stream.asked = offset, stream.ahead
 			timing.Resume()
 			defer timing.Pause(0)
 			body, err := c.calls.Call(stripe.Expect(timed, stream.asked), req, t.patience)
-			return timedBody{body, timing}, err
+			return timedBody{body, timing, func() { c.arrivals.Store(t.store.GetName(), arrival{time.Now(), query}) }}, err
 		}
 		defer stream.Close()
 		if m == nil {
@@ -255,14 +261,29 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 	return m, nil
 }
 
+// An arrival is the last that a store has sent.
+type arrival struct {
+	at    time.Time
+	query string
+}
+
+// starved reports whether a full link can have caused a failure.
+func starved(err error) bool {
+	failure, ok := errors.AsType[net.Error](err)
+	return ok && failure.Timeout() || errors.Is(err, liveness.ErrSilent) || errors.Is(err, stripe.ErrBroken) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+}
+
 type timedBody struct {
 	io.ReadCloser
-	timing *liveness.Timing
+	timing  *liveness.Timing
+	arrived func()
 }
 
 func (b timedBody) Read(p []byte) (int, error) {
 	b.timing.Resume()
 	n, err := b.ReadCloser.Read(p)
-	b.timing.Pause(int64(n))
+	if b.timing.Pause(int64(n)); n > 0 {
+		b.arrived()
+	}
 	return n, err
 }
