@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.org/tess/api"
@@ -113,4 +115,33 @@ func TestRealXRootDKeepsAFileThatAppearsMeanwhile(t *testing.T) {
 	client.Transport = beforeMove{client.Transport, func() { check(t, theirs.Put(t.Context(), file, true)) }}
 	err := ours.Put(t.Context(), Small("a", []byte("ours")), true)
 	bugtest.Shows(t, errors.Is(theirs.Check(t.Context(), file.File), ErrTaken), "3127: a delivery to XRootD replaces a file that appears just before its move", err)
+}
+
+// sipping reads each request's body in small pieces, and counts those that were not told as progress.
+type sipping struct{ moves, untold atomic.Int64 }
+
+func (s *sipping) RoundTrip(req *http.Request) (*http.Response, error) {
+	for req.Method == http.MethodPut {
+		before := s.moves.Load()
+		if n, _ := io.CopyN(io.Discard, req.Body, 1<<20); n == 0 {
+			break
+		} else if s.moves.Load() == before {
+			s.untold.Add(1)
+		}
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("<InitiateMultipartUploadResult/>"))}, nil
+}
+
+func TestAnUploadToS3ShowsProgressWhileItIsSent(t *testing.T) {
+	t.Parallel()
+	keys := t.TempDir() + "/keys"
+	check(t, os.WriteFile(keys, []byte("writer w"), 0o600))
+	for _, size := range []int{partSize, 2 * partSize} {
+		f, link := folderAt(t, &api.Destination{Url: "s3+http://127.0.0.1:1/bucket", Credentials: keys}), new(sipping)
+		f.backend.(s3).client.Transport, f.moved = link, func() { link.moves.Add(1) }
+		_ = f.write(t.Context(), Small("a", make([]byte, size)), nil) // nothing keeps it
+		if link.untold.Load() > 0 || link.moves.Load() < int64(size>>20) {
+			t.Errorf("%d MiB of %d were sent in silence", link.untold.Load(), size>>20)
+		}
+	}
 }

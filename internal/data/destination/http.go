@@ -50,6 +50,23 @@ type request struct {
 	body   func() (io.ReadCloser, error)
 }
 
+// telling has moved called as the body is sent. One that lies in memory may take far longer to send than it took to read.
+func (r request) telling(moved func()) request {
+	open := r.body
+	r.body = func() (io.ReadCloser, error) {
+		body, err := open()
+		return readCloser{io.TeeReader(body, teller(moved)), body}, err
+	}
+	return r
+}
+
+type teller func()
+
+func (t teller) Write(p []byte) (int, error) {
+	t()
+	return len(p), nil
+}
+
 // A refusal is an answer that is no success.
 type refusal struct {
 	code int

@@ -83,7 +83,7 @@ func (s s3) write(ctx context.Context, w write) error {
 	}
 	put := s.request(http.MethodPut, w.name, nil, content)
 	put.header.Set(condition, value)
-	sent, err := s.call(ctx, put)
+	sent, err := s.call(ctx, put.telling(w.in.moved))
 	if sum := md5.Sum(content); err != nil || strings.Trim(sent.Header.Get("ETag"), `"`) == hex.EncodeToString(sum[:]) {
 		return err
 	}
@@ -157,7 +157,7 @@ func (s s3) sendParts(ctx context.Context, w write, source io.Reader, upload str
 		}
 		group.Go(func() error {
 			defer func() { buffers <- content }()
-			sent, err := s.call(ctx, s.request(http.MethodPut, w.name, url.Values{"uploadId": {upload}, "partNumber": {fmt.Sprint(i + 1)}}, content))
+			sent, err := s.call(ctx, s.request(http.MethodPut, w.name, url.Values{"uploadId": {upload}, "partNumber": {fmt.Sprint(i + 1)}}, content).telling(w.in.moved))
 			if err == nil {
 				parts[i] = s3Part{i + 1, sent.Header.Get("ETag")}
 			}
