@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{38, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type NoteBackupRequest struct {
@@ -265,6 +265,8 @@ type Node struct {
 	Address       string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`                                   // host:port
 	CapacityBytes int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"` // a cache's weight in rendezvous hashing
 	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`                                // takes nothing new, and still answers for what it has
+	Vocabulary    uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`                            // of a store, as it last joined; 0 if no leader has noted it
+	EmptiedMs     int64                  `protobuf:"varint,9,opt,name=emptied_ms,json=emptiedMs,proto3" json:"emptied_ms,omitempty"`             // when a store last came back with an empty folder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,20 @@ func (x *Node) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Node) GetVocabulary() uint32 {
+	if x != nil {
+		return x.Vocabulary
+	}
+	return 0
+}
+
+func (x *Node) GetEmptiedMs() int64 {
+	if x != nil {
+		return x.EmptiedMs
+	}
+	return 0
 }
 
 // Layout is what grid.yaml says.
@@ -1264,6 +1280,7 @@ type JoinRequest struct {
 	Denials       *Directory             `protobuf:"bytes,6,opt,name=denials,proto3" json:"denials,omitempty"`        // of the caller's last directory, what denials_mac covers: a restore may have forgotten it
 	Host          string                 `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`              // another name for the host of address
 	Fallback      bool                   `protobuf:"varint,8,opt,name=fallback,proto3" json:"fallback,omitempty"`     // the caller's folder has another token, so this one must not put out a server that has a later one
+	Folder        *ServerFolder          `protobuf:"bytes,9,opt,name=folder,proto3" json:"folder,omitempty"`          // of a store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1371,74 @@ func (x *JoinRequest) GetFallback() bool {
 	return false
 }
 
+func (x *JoinRequest) GetFolder() *ServerFolder {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+// ServerFolder is where a server has found its --dir.
+type ServerFolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Mount         []byte                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`  // the mount point that it is under
+	Empty         bool                   `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"` // it had no identity
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerFolder) Reset() {
+	*x = ServerFolder{}
+	mi := &file_api_grid_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerFolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerFolder) ProtoMessage() {}
+
+func (x *ServerFolder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerFolder.ProtoReflect.Descriptor instead.
+func (*ServerFolder) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ServerFolder) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ServerFolder) GetMount() []byte {
+	if x != nil {
+		return x.Mount
+	}
+	return nil
+}
+
+func (x *ServerFolder) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=tess.v1.Role" json:"role,omitempty"`
@@ -1368,7 +1453,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1465,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1478,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetRole() Role {
@@ -1452,7 +1537,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1549,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1562,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -1541,7 +1626,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1638,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1651,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -1699,7 +1784,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1796,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1809,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -1757,7 +1842,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1854,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1867,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -1803,7 +1888,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1900,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1913,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -1864,7 +1949,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1961,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1974,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -1928,7 +2013,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2025,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2038,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 type ApplyRequest struct {
@@ -1966,7 +2051,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2063,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2076,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -2017,7 +2102,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2114,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2127,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -2068,7 +2153,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2165,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2178,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -2162,7 +2247,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2259,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2272,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -2212,7 +2297,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2309,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2322,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 type ListTokensResponse struct {
@@ -2250,7 +2335,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2347,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2360,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTokensResponse) GetTokens() []*IssuedToken {
@@ -2306,7 +2391,7 @@ type IssuedToken struct {
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2403,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2416,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{32}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IssuedToken) GetClaims() *Claims {
@@ -2384,7 +2469,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2481,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2494,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{33}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Person) GetName() string {
@@ -2464,7 +2549,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2561,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2574,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrainSiteRequest) GetName() string {
@@ -2514,7 +2599,7 @@ type DrainSiteResponse struct {
 
 func (x *DrainSiteResponse) Reset() {
 	*x = DrainSiteResponse{}
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2611,7 @@ func (x *DrainSiteResponse) String() string {
 func (*DrainSiteResponse) ProtoMessage() {}
 
 func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2624,7 @@ func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
 func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 type RevokeRequest struct {
@@ -2556,7 +2641,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2653,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2666,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -2648,7 +2733,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2745,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2758,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{37}
+	return file_api_grid_proto_rawDescGZIP(), []int{38}
 }
 
 type SetNodeStateRequest struct {
@@ -2686,7 +2771,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2783,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2796,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{38}
+	return file_api_grid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -2736,7 +2821,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2833,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2846,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{39}
+	return file_api_grid_proto_rawDescGZIP(), []int{40}
 }
 
 type RotateKeyRequest struct {
@@ -2774,7 +2859,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2871,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2884,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{40}
+	return file_api_grid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -2825,7 +2910,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2922,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2935,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{41}
+	return file_api_grid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -2877,7 +2962,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06robots\x18\a \x03(\tR\x06robots\x12%\n" +
 	"\x0edraining_sites\x18\b \x03(\tR\rdrainingSites\x12\x1f\n" +
 	"\vdenials_mac\x18\t \x01(\fR\n" +
-	"denialsMac\"\xc6\x01\n" +
+	"denialsMac\"\x85\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -2885,7 +2970,12 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12%\n" +
 	"\x0ecapacity_bytes\x18\x06 \x01(\x03R\rcapacityBytes\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\xa6\x03\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1e\n" +
+	"\n" +
+	"vocabulary\x18\b \x01(\rR\n" +
+	"vocabulary\x12\x1d\n" +
+	"\n" +
+	"emptied_ms\x18\t \x01(\x03R\temptiedMs\"\xa6\x03\n" +
 	"\x06Layout\x12)\n" +
 	"\aregions\x18\x01 \x03(\v2\x0f.tess.v1.RegionR\aregions\x12#\n" +
 	"\x05sites\x18\x02 \x03(\v2\r.tess.v1.SiteR\x05sites\x12.\n" +
@@ -2962,7 +3052,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x03Key\x12\x1a\n" +
 	"\baudience\x18\x01 \x01(\tR\baudience\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\x8e\x02\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xbd\x02\n" +
 	"\vJoinRequest\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -2974,7 +3064,12 @@ const file_api_grid_proto_rawDesc = "" +
 	"vocabulary\x12,\n" +
 	"\adenials\x18\x06 \x01(\v2\x12.tess.v1.DirectoryR\adenials\x12\x12\n" +
 	"\x04host\x18\a \x01(\tR\x04host\x12\x1a\n" +
-	"\bfallback\x18\b \x01(\bR\bfallback\"\xca\x01\n" +
+	"\bfallback\x18\b \x01(\bR\bfallback\x12-\n" +
+	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\"N\n" +
+	"\fServerFolder\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
+	"\x05mount\x18\x02 \x01(\fR\x05mount\x12\x14\n" +
+	"\x05empty\x18\x03 \x01(\bR\x05empty\"\xca\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -3130,7 +3225,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*NoteBackupRequest)(nil),      // 1: tess.v1.NoteBackupRequest
@@ -3151,39 +3246,40 @@ var file_api_grid_proto_goTypes = []any{
 	(*Invitation)(nil),             // 16: tess.v1.Invitation
 	(*Key)(nil),                    // 17: tess.v1.Key
 	(*JoinRequest)(nil),            // 18: tess.v1.JoinRequest
-	(*Grant)(nil),                  // 19: tess.v1.Grant
-	(*Identity)(nil),               // 20: tess.v1.Identity
-	(*NodeStatus)(nil),             // 21: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 22: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 23: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 24: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 25: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 26: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 27: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 28: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 29: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 30: tess.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),      // 31: tess.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 32: tess.v1.ListTokensResponse
-	(*IssuedToken)(nil),            // 33: tess.v1.IssuedToken
-	(*Person)(nil),                 // 34: tess.v1.Person
-	(*DrainSiteRequest)(nil),       // 35: tess.v1.DrainSiteRequest
-	(*DrainSiteResponse)(nil),      // 36: tess.v1.DrainSiteResponse
-	(*RevokeRequest)(nil),          // 37: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 38: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 39: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 40: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 41: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 42: tess.v1.RotateKeyResponse
-	nil,                            // 43: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 44: tess.v1.Role
-	(*Destination)(nil),            // 45: tess.v1.Destination
-	(*Claims)(nil),                 // 46: tess.v1.Claims
+	(*ServerFolder)(nil),           // 19: tess.v1.ServerFolder
+	(*Grant)(nil),                  // 20: tess.v1.Grant
+	(*Identity)(nil),               // 21: tess.v1.Identity
+	(*NodeStatus)(nil),             // 22: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 23: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 24: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 25: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 26: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 27: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 28: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 29: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 30: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 31: tess.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),      // 32: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 33: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 34: tess.v1.IssuedToken
+	(*Person)(nil),                 // 35: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 36: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 37: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 38: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 39: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 40: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 41: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 42: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 43: tess.v1.RotateKeyResponse
+	nil,                            // 44: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 45: tess.v1.Role
+	(*Destination)(nil),            // 46: tess.v1.Destination
+	(*Claims)(nil),                 // 47: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	4,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	5,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	44, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	45, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	6,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
 	9,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
 	10, // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
@@ -3192,58 +3288,59 @@ var file_api_grid_proto_depIdxs = []int32{
 	13, // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
 	7,  // 9: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
 	8,  // 10: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
-	45, // 11: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	44, // 12: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	46, // 11: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	45, // 12: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
 	3,  // 13: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	44, // 14: tess.v1.Grant.role:type_name -> tess.v1.Role
-	17, // 15: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	3,  // 16: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	19, // 17: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	43, // 18: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	21, // 19: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	3,  // 20: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	3,  // 21: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	5,  // 22: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	44, // 23: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	33, // 24: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	34, // 25: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	46, // 26: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 27: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	18, // 28: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	22, // 29: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	24, // 30: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	26, // 31: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	27, // 32: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	29, // 33: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	31, // 34: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	34, // 35: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	35, // 36: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	37, // 37: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	39, // 38: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	41, // 39: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	1,  // 40: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
-	14, // 41: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	15, // 42: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	19, // 43: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	23, // 44: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	25, // 45: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	3,  // 46: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	28, // 47: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	30, // 48: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	32, // 49: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	34, // 50: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	36, // 51: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	38, // 52: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	40, // 53: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	42, // 54: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	2,  // 55: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
-	13, // 56: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	30, // 57: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	43, // [43:58] is the sub-list for method output_type
-	28, // [28:43] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 14: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
+	45, // 15: tess.v1.Grant.role:type_name -> tess.v1.Role
+	17, // 16: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	3,  // 17: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	20, // 18: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	44, // 19: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	22, // 20: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	3,  // 21: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	3,  // 22: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	5,  // 23: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	45, // 24: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	34, // 25: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	35, // 26: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	47, // 27: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 28: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	18, // 29: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	23, // 30: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	25, // 31: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	27, // 32: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	28, // 33: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	30, // 34: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	32, // 35: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	35, // 36: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	36, // 37: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	38, // 38: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	40, // 39: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	42, // 40: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	1,  // 41: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
+	14, // 42: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	15, // 43: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	20, // 44: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	24, // 45: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	26, // 46: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	3,  // 47: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	29, // 48: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	31, // 49: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	33, // 50: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	35, // 51: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	37, // 52: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	39, // 53: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	41, // 54: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	43, // 55: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	2,  // 56: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
+	13, // 57: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	31, // 58: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	44, // [44:59] is the sub-list for method output_type
+	29, // [29:44] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -3254,7 +3351,7 @@ func file_api_grid_proto_init() {
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
 	file_api_grid_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_grid_proto_msgTypes[36].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[37].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -3265,7 +3362,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

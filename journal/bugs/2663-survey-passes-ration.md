@@ -6,8 +6,8 @@
 
 **Cause.** An upload that the second store's ration had refused was a single copy on the first. A survey repaired it without its owner's name, and wiped that name from the backlog.
 
-**Fix.** Its repair is rationed, by a survey too, until the upload has its receipts. A store that restarts forgets the name, and may then repair those few uploads unrationed.
+**Fix.** Its repair is rationed, by a survey too, until the upload has its receipts. A store that restarts forgets the name. So before a repair uses a reserve, it asks the leader whether the attempt has reported that object. With no answer it goes ahead.
 
-**Test.** `TestASurveyDoesNotCopyWhatTheRationHasRefused`. `TestAFirstWaveOfLargeOutputsLeavesRoomForOtherUsers` has its first form again.
+**Test.** `TestASurveyDoesNotCopyWhatTheRationHasRefused`, `TestASurveyAfterARestartDoesNotCopyWhatTheRationHasRefused`. `TestAFirstWaveOfLargeOutputsLeavesRoomForOtherUsers` has its first form again.
 
-**Cost.** None.
+**Cost.** One call to the leader for each repair into a reserve. Not measured.

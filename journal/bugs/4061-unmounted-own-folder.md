@@ -1,12 +1,16 @@
-# A store takes outputs under the mount point of its own folder
+# Stores took outputs under the mount points of their own folders
 
 **Found by** an independent model tester of the fixes to the stores.
 
 **How it showed.** Two stores started with `--join` before their `--dir` was mounted, and jobs committed. They were stopped, mounted and started. 12 of 30 outputs were hidden under the mounts.
 
-**Cause.** The fix of [3101](3101-late-mount.md) has nowhere to note that mount, and takes objects along only if it comes while the store runs.
+**Cause.** The fix of [3101](3101-late-mount.md) had nowhere to note that mount, and takes objects along only if it comes while the store runs.
 
-**Why it is open.** One fix was built: the matchmakers noted each store's mount point, and a store waited if it came with the same token and path, an empty folder, and no mount there. That worked on real mounts. But it also stopped a store whose dead disk had been unmounted, and that was started again on the empty folder, as the manual allows. The two starts look alike, so it was undone.
-The check now mentions a hidden folder when it names lost outputs. Left to try: give no output both its copies on stores that have lost their mounts, which would refuse nobody.
+**Fix.** The matchmakers note each store's mount point. One store is let in with an empty folder in place of its mount, since to lose that is to lose one disk. Any other waits for its mount, or for a new token.
+Making every such store wait was tried first and undone, since it also stopped one whose dead disk had been taken away.
 
-**Test.** `TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart` is expected to fail.
+The matchmakers know no mount at the first start after an upgrade, or if the folder has just been moved to a new disk. So for a day after a store has come back empty, it sends second copies to a store that has not, where one is as well placed. That refuses nobody, and does not help if all the stores have come back empty.
+
+**Test.** `TestOnlyOneStoreIsLetInWithoutItsDisk`, `TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart`.
+
+**Cost.** A second store that is to go on without its mount needs a new token. For a day after two disks are replaced, the other stores get more than their share. There are new fields in the join request, the directory and the registry.

@@ -26,21 +26,23 @@ const (
 
 // State is small, so it is logged and stored whole.
 type State struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Directory     *api.Directory         `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	CaCertificate []byte                 `protobuf:"bytes,3,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
-	CaKey         []byte                 `protobuf:"bytes,4,opt,name=ca_key,json=caKey,proto3" json:"ca_key,omitempty"`
-	Masters       map[uint32][]byte      `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
-	NodeTokens    map[string]string      `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
-	Removed       []string               `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
-	Vocabularies  map[string]uint32      `protobuf:"bytes,9,rep,name=vocabularies,proto3" json:"vocabularies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`              // of each matchmaker, as it last joined or reported
-	Lost          *Lost                  `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
-	RotatedMs     int64                  `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
-	RotatedKey    uint32                 `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
-	Reprieve      *Reprieve              `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
-	Rollout       *api.Rollout           `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	BackedUpMs    int64                  `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"` // when an admin last saved a backup
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Version       uint32                       `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Directory     *api.Directory               `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	CaCertificate []byte                       `protobuf:"bytes,3,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	CaKey         []byte                       `protobuf:"bytes,4,opt,name=ca_key,json=caKey,proto3" json:"ca_key,omitempty"`
+	Masters       map[uint32][]byte            `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
+	NodeTokens    map[string]string            `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
+	Removed       []string                     `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
+	Vocabularies  map[string]uint32            `protobuf:"bytes,9,rep,name=vocabularies,proto3" json:"vocabularies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`              // of each matchmaker, as it last joined or reported
+	Lost          *Lost                        `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
+	RotatedMs     int64                        `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
+	RotatedKey    uint32                       `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
+	Reprieve      *Reprieve                    `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
+	Rollout       *api.Rollout                 `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	BackedUpMs    int64                        `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`                                                // when an admin last saved a backup
+	Folders       map[string]*api.ServerFolder `protobuf:"bytes,20,rep,name=folders,proto3" json:"folders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of each store. One that is empty has lost that mount, and the store goes on without it.
+	Unmounted     string                       `protobuf:"bytes,21,opt,name=unmounted,proto3" json:"unmounted,omitempty"`                                                                       // the one store that has been let in with an empty folder in place of its mount
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,20 @@ func (x *State) GetBackedUpMs() int64 {
 		return x.BackedUpMs
 	}
 	return 0
+}
+
+func (x *State) GetFolders() map[string]*api.ServerFolder {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *State) GetUnmounted() string {
+	if x != nil {
+		return x.Unmounted
+	}
+	return ""
 }
 
 // A Reprieve names the few tokens that outlive their key, when a restored backup's keys turn out to have been retired.
@@ -392,7 +408,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xb8\x06\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xe9\a\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -412,7 +428,9 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\breprieve\x18\r \x01(\v2\x1a.tess.registry.v1.ReprieveR\breprieve\x12*\n" +
 	"\arollout\x18\x0e \x01(\v2\x10.tess.v1.RolloutR\arollout\x12 \n" +
 	"\fbacked_up_ms\x18\x0f \x01(\x03R\n" +
-	"backedUpMs\x1a:\n" +
+	"backedUpMs\x12>\n" +
+	"\afolders\x18\x14 \x03(\v2$.tess.registry.v1.State.FoldersEntryR\afolders\x12\x1c\n" +
+	"\tunmounted\x18\x15 \x01(\tR\tunmounted\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
@@ -421,7 +439,10 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11VocabulariesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aQ\n" +
+	"\fFoldersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.ServerFolderR\x05value:\x028\x01J\x04\b\a\x10\b\"\xb1\x01\n" +
 	"\bReprieve\x12A\n" +
 	"\amasters\x18\x01 \x03(\v2'.tess.registry.v1.Reprieve.MastersEntryR\amasters\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x12\x0e\n" +
@@ -458,38 +479,42 @@ func file_internal_control_registry_registry_proto_rawDescGZIP() []byte {
 	return file_internal_control_registry_registry_proto_rawDescData
 }
 
-var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_control_registry_registry_proto_goTypes = []any{
-	(*State)(nil),           // 0: tess.registry.v1.State
-	(*Reprieve)(nil),        // 1: tess.registry.v1.Reprieve
-	(*Lost)(nil),            // 2: tess.registry.v1.Lost
-	(*Credential)(nil),      // 3: tess.registry.v1.Credential
-	nil,                     // 4: tess.registry.v1.State.MastersEntry
-	nil,                     // 5: tess.registry.v1.State.NodeTokensEntry
-	nil,                     // 6: tess.registry.v1.State.VocabulariesEntry
-	nil,                     // 7: tess.registry.v1.Reprieve.MastersEntry
-	(*api.Directory)(nil),   // 8: tess.v1.Directory
-	(*api.Rollout)(nil),     // 9: tess.v1.Rollout
-	(*api.IssuedToken)(nil), // 10: tess.v1.IssuedToken
-	(*api.Person)(nil),      // 11: tess.v1.Person
+	(*State)(nil),            // 0: tess.registry.v1.State
+	(*Reprieve)(nil),         // 1: tess.registry.v1.Reprieve
+	(*Lost)(nil),             // 2: tess.registry.v1.Lost
+	(*Credential)(nil),       // 3: tess.registry.v1.Credential
+	nil,                      // 4: tess.registry.v1.State.MastersEntry
+	nil,                      // 5: tess.registry.v1.State.NodeTokensEntry
+	nil,                      // 6: tess.registry.v1.State.VocabulariesEntry
+	nil,                      // 7: tess.registry.v1.State.FoldersEntry
+	nil,                      // 8: tess.registry.v1.Reprieve.MastersEntry
+	(*api.Directory)(nil),    // 9: tess.v1.Directory
+	(*api.Rollout)(nil),      // 10: tess.v1.Rollout
+	(*api.IssuedToken)(nil),  // 11: tess.v1.IssuedToken
+	(*api.Person)(nil),       // 12: tess.v1.Person
+	(*api.ServerFolder)(nil), // 13: tess.v1.ServerFolder
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
-	8,  // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
+	9,  // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
 	4,  // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
 	5,  // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
 	6,  // 3: tess.registry.v1.State.vocabularies:type_name -> tess.registry.v1.State.VocabulariesEntry
 	2,  // 4: tess.registry.v1.State.lost:type_name -> tess.registry.v1.Lost
 	1,  // 5: tess.registry.v1.State.reprieve:type_name -> tess.registry.v1.Reprieve
-	9,  // 6: tess.registry.v1.State.rollout:type_name -> tess.v1.Rollout
-	7,  // 7: tess.registry.v1.Reprieve.masters:type_name -> tess.registry.v1.Reprieve.MastersEntry
-	10, // 8: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
-	11, // 9: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
-	11, // 10: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 6: tess.registry.v1.State.rollout:type_name -> tess.v1.Rollout
+	7,  // 7: tess.registry.v1.State.folders:type_name -> tess.registry.v1.State.FoldersEntry
+	8,  // 8: tess.registry.v1.Reprieve.masters:type_name -> tess.registry.v1.Reprieve.MastersEntry
+	11, // 9: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
+	12, // 10: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
+	12, // 11: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
+	13, // 12: tess.registry.v1.State.FoldersEntry.value:type_name -> tess.v1.ServerFolder
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }
@@ -503,7 +528,7 @@ func file_internal_control_registry_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_registry_registry_proto_rawDesc), len(file_internal_control_registry_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -123,13 +123,18 @@ func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, e
 				return err
 			}
 		}
+		if known := next.Directory.Node(caller.GetName()); known != nil && req.GetFolder().GetEmpty() {
+			known.EmptiedMs = s.log.Now().UnixMilli()
+		}
 		if err := next.Admit(caller, req); err != nil {
 			return err
 		}
 		next.recall(req.Denials, members)
 		return s.replaceRetiredKeys(next)
 	})
-	if err != nil {
+	if errors.Is(err, errUnmounted) { // so the store waits
+		return nil, unavailable(errors.Unwrap(err))
+	} else if err != nil {
 		return nil, err
 	}
 	grant, err := state.Grant(caller, req)

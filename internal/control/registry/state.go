@@ -170,6 +170,12 @@ func (s *State) Admit(claims *api.Claims, req *api.JoinRequest) error {
 		d.Nodes = append(d.Nodes, n)
 		slices.SortFunc(d.Nodes, func(a, b *api.Node) int { return cmp.Compare(a.Name, b.Name) })
 	}
+	if n.Role == api.Role_ROLE_STORE {
+		n.Vocabulary = req.Vocabulary
+		if err := s.admitFolder(claims, req.Folder); err != nil {
+			return err
+		}
+	}
 	n.Region, n.Site, n.Address, n.CapacityBytes = claims.Region, claims.Site, req.Address, req.CapacityBytes
 	if old := s.NodeTokens[n.Name]; old != claims.Id {
 		s.revoke(old)
@@ -208,6 +214,7 @@ func (s *State) remove(name string) {
 	s.revoke(s.NodeTokens[name])
 	delete(s.NodeTokens, name)
 	delete(s.Vocabularies, name)
+	s.forgetFolder(name)
 	s.Removed = with(s.Removed, name)
 }
 

@@ -54,7 +54,9 @@ func (s *server) partners(key string) []*api.Node {
 
 // seconds returns the stores that may take the second copy of an upload, best first.
 func (s *server) seconds(key string) []*api.Node {
-	return s.peers.Prefer(s.racer.Paces.Prefer(placement.Seconds(s.Directory(), s.self(), key), outlier.Slow, placement.StandsIn(s.self())), s.patience())
+	d := s.Directory()
+	seconds := placement.Steadier(placement.Seconds(d, s.self(), key), d.Node(s.Name), time.Now())
+	return s.peers.Prefer(s.racer.Paces.Prefer(seconds, outlier.Slow, placement.StandsIn(s.self())), s.patience())
 }
 
 // secondCopy returns another store's receipt.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/store/packs"
@@ -102,4 +103,20 @@ func (s *server) rationed(owner string, id packs.ID, size int64, put func() erro
 	err := put()
 	s.ration.settle(owner, size, err == nil)
 	return err
+}
+
+// unconfirmed reports whether the leader says that an object is that of an attempt which has yet to report it. Another store's ration may have
+// refused it, which a restart here forgets, so its repair must leave that store's reserve alone. With no word from the leader, it counts as confirmed.
+func (s *server) unconfirmed(ctx context.Context, object string) bool {
+	if at := s.unheardAt.Load(); at != nil && time.Since(*at) < s.Directory().Lease() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience())
+	defer cancel()
+	homes, err := s.homes(ctx, []string{object, ""}) // no attempt has made the second, so a leader that knows the question names it
+	if err != nil {
+		s.unheardAt.Store(new(time.Now()))
+	}
+	_, confirmed := homes[object]
+	return len(homes) > 0 && !confirmed
 }

@@ -13,7 +13,6 @@ import (
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -78,8 +77,9 @@ func TestASurveyDoesNotCopyWhatTheRationHasRefused(t *testing.T) {
 
 func TestASurveyAfterARestartDoesNotCopyWhatTheRationHasRefused(t *testing.T) {
 	t.Parallel()
-	free := roomAfterSurvey(t, true)
-	bugtest.Shows(t, free < 95_000, "2663: a repair takes the last room", free)
+	if free := roomAfterSurvey(t, true); free < 95_000 {
+		t.Errorf("%d bytes are left for other users", free)
+	}
 }
 
 func roomAfterSurvey(t *testing.T, restart bool) int64 {
@@ -100,6 +100,7 @@ func roomAfterSurvey(t *testing.T, restart bool) int64 {
 		t.Fatalf("an upload into the last room: %v", err)
 	}
 	if restart {
+		g.deciding(allow)
 		first.stop()
 		g.start(first)
 	}

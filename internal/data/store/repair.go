@@ -311,13 +311,15 @@ func (r repair) copyTo(ctx context.Context, peer *api.Node, others []*api.Node, 
 		return nil, err
 	}
 	c := shipment{id, o.Size, packs.Sparing, r.opener(id, unpaced)}
-	if copies < placement.Least && !r.view.draining && len(placement.Staying(r.view.up)) == len(r.view.others) {
-		c.mode = packs.Beside
-	}
 	var receipt string
-	if status := r.view.statuses[peer.GetName()]; c.mode == packs.Sparing && status != nil && placement.SpaceOf(status).BelowReserve() < o.Size {
+	if status := r.view.statuses[peer.GetName()]; status != nil && placement.SpaceOf(status).BelowReserve() < o.Size {
 		err = refuse(http.StatusInsufficientStorage, "it has only its reserve left")
 	} else {
+		receipt, err = r.send(ctx, c, peer, others)
+	}
+	if liveness.Status(err) == http.StatusInsufficientStorage && copies < placement.Least && !r.view.draining &&
+		len(placement.Staying(r.view.up)) == len(r.view.others) && !r.unconfirmed(ctx, id.Key) {
+		c.mode = packs.Beside
 		receipt, err = r.send(ctx, c, peer, others)
 	}
 	if c.mode == packs.Sparing && liveness.Status(err) == http.StatusInsufficientStorage {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -57,20 +56,21 @@ func TestNothingIsWrittenWhereADiskIsNotMounted(t *testing.T) {
 
 func TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart(t *testing.T) {
 	t.Parallel()
-	g, aside := newGrid(t, Config{}, "s0", "s1"), waittest.QuietDir(t)
-	for _, s := range g.stores {
+	g, aside := newGrid(t, patient(Config{}), "s0", "s1", "s2"), waittest.QuietDir(t)
+	late := g.stores[:2]
+	for _, s := range late {
 		s.stop()
 		check(t, os.Rename(s.Dir, filepath.Join(aside, s.Name)))
 		g.start(s)
 	}
-	stored := g.putMany(1, 1)[0]
-	for _, s := range g.stores {
+	g.Settle(late[0].Node, late[1].Node)
+	all := g.putMany(1, 30)
+	for _, s := range late {
 		s.stop()
 		check(t, errors.Join(os.Rename(s.Dir, filepath.Join(aside, s.Name+".hidden")), os.Rename(filepath.Join(aside, s.Name), s.Dir)))
 	}
-	for _, s := range g.stores {
+	for _, s := range late {
 		g.start(s)
 	}
-	n := len(g.holders(stored))
-	bugtest.Shows(t, n == 0, "4061: both copies are hidden under the mounts", n)
+	g.mustRead(all)
 }

@@ -88,6 +88,7 @@ type server struct {
 	surplusOn   sync.Map    // the other stores, by name, that are yet to be told of one
 	sheddings   atomic.Uint64
 	sparedAt    atomic.Pointer[time.Time] // when a repair was last put off for another store's reserve
+	unheardAt   atomic.Pointer[time.Time] // when the leader last failed to say whether an object is unconfirmed
 
 	probes, readings *rounds
 	tickets          tickets

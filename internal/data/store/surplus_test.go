@@ -32,7 +32,7 @@ func (g *grid) DropCopies(ctx context.Context, req *api.DropCopiesRequest) (*api
 		return nil, errors.New("no leader decides")
 	}
 	if len(req.GetCopies()) == 0 {
-		homes := map[string]string{}
+		homes := map[string]string{"": placement.Centre}
 		for _, object := range req.GetObjects() {
 			if home, known := g.homes.Load(object); known {
 				homes[object] = fmt.Sprint(home)

@@ -120,6 +120,13 @@ func (n *Node) establish(ctx context.Context, o Options) error {
 	if n.Dialer, err = dial.New(n.invitation.Ca, o.Proxy); err != nil {
 		return err
 	}
+	if n.Role == api.Role_ROLE_STORE {
+		mount, err := folder.MountOf(n.Dir)
+		if err != nil {
+			return err
+		}
+		n.found = &api.ServerFolder{Path: []byte(filepath.Clean(n.Dir)), Mount: []byte(mount.Point)}
+	}
 	n.witness = &witness{next: n.Dialer.Matchmakers(n.MatchmakerAddresses), seen: n.loadHistory()}
 	n.Control = dial.WithToken(n.witness, n.controlToken)
 	if identity != nil {

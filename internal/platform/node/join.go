@@ -36,6 +36,9 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	req := &api.JoinRequest{Role: n.Role, Address: n.Address, Host: n.alias, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary, Fallback: fallback}
+	if req.Folder = proto.CloneOf(n.found); req.Folder != nil {
+		req.Folder.Empty = n.current.Load() == nil
+	}
 	if n.current.Load() != nil {
 		d := n.Directory()
 		req.Denials = &api.Directory{Epoch: d.Epoch, Revoked: d.Revoked, Banned: d.Banned, Robots: d.Robots, KeyIds: d.KeyIds, DenialsMac: d.DenialsMac}

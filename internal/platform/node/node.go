@@ -58,8 +58,9 @@ type Node struct {
 	callers        callers
 	saver          saver // of the identity
 	capacity       int64
-	alias          string    // the host's name in Options.Listen, if it has one
-	displacedSince time.Time // of the watch loop
+	found          *api.ServerFolder // of a store
+	alias          string            // the host's name in Options.Listen, if it has one
+	displacedSince time.Time         // of the watch loop
 	displacements  atomic.Uint64
 	lock           *dirlock.Lock
 	status         atomic.Pointer[func() *api.NodeStatus]
