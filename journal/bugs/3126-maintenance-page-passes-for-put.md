@@ -10,4 +10,9 @@
 
 **Test.** `TestAMaintenancePageIsNoUploadToS3`
 
-**Cost.** One more request for each file in an encrypted bucket. Left: copies may still be dropped while a store of 0.6 is unheard.
+**Cost.** One more request for each file in an encrypted bucket.
+
+## A store that was unheard counted as upgraded
+
+Copies could be dropped while a store of 0.6 was down, which would then tell readers that the output was gone. The directory now notes each store's release as it joins, and one that the leader has neither heard nor noted keeps copies from being dropped (`TestAStoreThatIsUnheardIsNotTakenToReadDroppedOutputs`).
+So copies are also kept while a store of 0.7.0 has been down since before the leader began.

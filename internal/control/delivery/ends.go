@@ -51,7 +51,7 @@ func (f *flow) claim() error {
 	}
 	order.Claim, order.TopMarked = true, true
 	tried, err := f.p.inTurn(f.ctx, to, nil, do)
-	if order.Claim = false; err == nil && f.GetDropCopies() && len(to.GetStores()) != 1 {
+	if order.Claim = false; err == nil && f.GetDropCopies() && len(reaching(to, f.p.Front.Directory().Servers(api.Role_ROLE_STORE, ""))) > 1 {
 		_, err = f.p.inTurn(f.ctx, to, tried[len(tried)-1:], do)
 	}
 	return err

@@ -152,9 +152,15 @@ func (svc *Service) CheckRetry(ctx context.Context, r pebble.Reader, task uint64
 
 // mayDrop reports whether a destination can have the only copy now. A store of release 0.6 would tell readers that the output is gone.
 func (svc *Service) mayDrop(to *api.Destination) bool {
-	return to.GetDurable() && !slices.ContainsFunc(svc.Front.Receipts.Nodes(), func(n *api.NodeState) bool {
-		return n.GetNode().GetRole() == api.Role_ROLE_STORE && n.GetStatus().GetHoldings() != "" && !n.GetStatus().GetDelivers()
-	})
+	return to.GetDurable() && !slices.ContainsFunc(svc.Front.Receipts.Nodes(), mayBeOldStore)
+}
+
+// mayBeOldStore goes by the log if this leader has no whole report from the store.
+func mayBeOldStore(n *api.NodeState) bool {
+	if n.GetNode().GetRole() != api.Role_ROLE_STORE || n.GetStatus().GetDelivers() {
+		return false
+	}
+	return n.GetStatus().GetHoldings() != "" || n.GetNode().GetVocabulary() < uint32(queue.Nights)
 }
 
 // status is that of a task which the caller may change, and which is no retry.

@@ -13,11 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
@@ -47,8 +49,28 @@ func only[T any](all []T, keep func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(item T) bool { return !keep(item) })
 }
 
+// reaching returns those of some stores that may use a destination.
+func reaching(to *api.Destination, stores []*api.Node) []*api.Node {
+	return only(stores, func(n *api.Node) bool { return to.ReachedBy(n.GetName()) })
+}
+
 // findHolders asks the stores where the loads were when they committed, and about any that is not found there, all.
+// One whose copies have been dropped is held by the stores that can read it back.
 func (svc *Service) findHolders(ctx context.Context, loads []*load) {
+	live := svc.liveStores()
+	_ = svc.Front.Log.View(func(r pebble.Reader) error { // or else the stores are asked
+		for _, l := range loads {
+			if name, err := queue.DroppedTo(r, l.stored.GetObject()); err != nil {
+				return err
+			} else if to := svc.Front.Directory().Destination(name); to != nil {
+				l.holders = reaching(to, live)
+			}
+		}
+		return nil
+	})
+	if loads = only(loads, func(l *load) bool { return len(l.holders) == 0 }); len(loads) == 0 {
+		return
+	}
 	svc.askHolders(ctx, loads, only(svc.liveStores(), func(n *api.Node) bool {
 		return slices.ContainsFunc(loads, func(l *load) bool { return placement.Likely(n, l.stored.GetRegions()) })
 	}))

@@ -122,6 +122,16 @@ func Whereabouts(r pebble.Reader, object string) (*api.WhereaboutsResponse, erro
 	}, nil
 }
 
+// DroppedTo names the destination that has an object's only copy, if the log says that the stores have dropped theirs.
+func DroppedTo(r pebble.Reader, object string) (string, error) {
+	h, _, err := Maker(r, object)
+	if err != nil || !h.GetDropped() {
+		return "", err
+	}
+	where, err := Whereabouts(r, object)
+	return where.GetDestination(), err
+}
+
 func (h *History) output() *api.Stored { return (&Job{Earlier: h.GetRuns(), History: h}).Output() }
 
 // addDeliveries completes the status of a task, given its progress.
