@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -49,6 +50,7 @@ type planner struct {
 
 // Lead delivers, and expires, until ctx, that of one leadership, ends.
 func (svc *Service) Lead(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
 	p := &planner{
 		Service: svc, ctx: ctx, events: make(chan func()), flows: map[uint64][]*flow{}, stirred: map[*flow]bool{}, unlogged: map[*flow]bool{},
 		lines: map[route]*line{}, manifests: semaphore.NewWeighted(manifestsAtOnce),
@@ -57,8 +59,9 @@ func (svc *Service) Lead(ctx context.Context) {
 	defer svc.swapNews(nil)
 	defer svc.delays.Clear()
 	defer p.helpers.Wait()
-	p.helpers.Go(func() { svc.keepRoom(ctx) })
-	p.helpers.Go(func() { svc.hearOpen(ctx) })
+	defer cancel() // for a panic
+	p.helpers.Go(func() { crash.Loop(ctx, svc.keepRoom) })
+	p.helpers.Go(func() { crash.Loop(ctx, svc.hearOpen) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
