@@ -71,12 +71,14 @@ func Own(entry fs.DirEntry) bool {
 
 // Dir creates a server's folder and locks it. A server cannot ask before each write whether it is still the holder,
 // so no silence lets another host take its place.
-func Dir(dir string) (*Lock, error) {
+func Dir(dir string) (*Lock, error) { return dirOn(machineID(), dir) }
+
+func dirOn(machine, dir string) (*Lock, error) {
 	const beat = 3 * time.Second
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	return Take(filepath.Join(dir, fileName), Terms{beat, func(h Holder) bool { return h.mayBeHere() && Silence(beat)(h) }})
+	return Take(filepath.Join(dir, fileName), Terms{beat, func(h Holder) bool { return h.mayBeHere(machine) && Silence(beat)(h) }})
 }
 
 // Take locks a folder by way of a file in it, which it creates if need be.

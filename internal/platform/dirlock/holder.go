@@ -57,18 +57,17 @@ func hostname() string {
 
 // machineID tells this machine from another of its name, across restarts. It is empty where the next start may have another,
 // as in a container, or with the system's files in memory.
-var machineID = func() string {
+func machineID() string {
 	const file = "/etc/machine-id"
 	id, err := os.ReadFile(file)
-	if err != nil || len(bytes.TrimSpace(id)) != 32 || !slices.Contains(lastingDisks, kindOf(file)) {
+	if err != nil || len(bytes.TrimSpace(id)) != 32 || !slices.Contains(lastingDisks(), kindOf(file)) {
 		return ""
 	}
 	return fmt.Sprintf("%.6x", sha256.Sum256(append(id, "tess"...))) // the id itself is not for other users' eyes
 }
 
-// mayBeHere reports whether a holder may have been on this machine.
-func (h Holder) mayBeHere() bool {
-	id := machineID()
+// mayBeHere reports whether a holder may have been on this machine, given its machineID.
+func (h Holder) mayBeHere(id string) bool {
 	return h.Host == hostname() && (h.machine == id || h.machine == "" || id == "")
 }
 
@@ -90,12 +89,13 @@ func placeOf(path string) string {
 
 // Local reports whether path is on a kind of file system that is known to be this machine's own.
 func Local(path string) bool {
-	return slices.Contains(append([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}, lastingDisks...), kindOf(path))
+	return slices.Contains(append([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}, lastingDisks()...), kindOf(path))
 }
 
-const zfs, bcachefs = 0x2fc12fc1, 0xca451a4e
-
-var lastingDisks = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfs, bcachefs}
+func lastingDisks() []uint32 {
+	const zfs, bcachefs = 0x2fc12fc1, 0xca451a4e
+	return []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfs, bcachefs}
+}
 
 // kindOf returns the number of a path's kind of file system, or 0.
 func kindOf(path string) uint32 {

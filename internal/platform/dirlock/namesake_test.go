@@ -2,6 +2,7 @@ package dirlock
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"testing/synctest"
 
@@ -10,16 +11,21 @@ import (
 
 // afterSilence has a server take the folder of a silent one, on a host of the same name.
 func afterSilence(t *testing.T, firstMachine, secondMachine string) (err error) {
-	defer func(own func() string) { machineID = own }(machineID)
 	dir := t.TempDir()
-	machineID = func() string { return firstMachine }
-	if _, err := on(t, "elsewhere", dir+"/"+fileName, never); err != nil {
+	first, err := on(t, "elsewhere", dir+"/"+fileName, never)
+	if err == nil {
+		first.mu.Lock()
+		old := first.path(first.self)
+		first.self.machine = firstMachine
+		err = os.Rename(old, first.path(first.self))
+		first.mu.Unlock()
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
-	machineID = func() string { return secondMachine }
 	synctest.Test(t, func(*testing.T) {
 		var second *Lock
-		if second, err = Dir(dir); err == nil {
+		if second, err = dirOn(secondMachine, dir); err == nil {
 			second.Close()
 		}
 	})
