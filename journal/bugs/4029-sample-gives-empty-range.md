@@ -1,10 +1,13 @@
-# Sample` gives a file that is too small for its share an empty range in its middle, which `TTreeReader` reads to the file's end.
+# 4029: `--sample` gave a small file an empty range, which `TTreeReader` read to the end
 
-**Found by** an independent model tester of the clients. **Open.** This is its report.
+**Found by** an independent model tester of the clients.
 
-- Rank 2, WRONG. On 5851f63e.
-- Trigger: `--sample 1%` of files whose share rounds to no entry (small skims), with a program that uses ROOT's `TTreeReader::SetEntriesRange(first, last)`.
-- Seen: The program is run with {first}={last}=1 on a file of 20 entries. TTreeReader then reads to the file's end, so a 1% sample has 58 of 80 events. The three readers in saving.md are not affected (RDataFrame tried).
-- Cause: internal/site/entries/ranges.go `Runs`: `first == 0 && d.Entries == 0` also holds for a sample of none, and sample.go `Range` adds the gap. Fix: give such a step first = last = the file's number of entries, which every reader takes for nothing.
-- Runs: 2 of 2. The control passes.
-- Script: `4029-sample-gives-empty-range.py`
+**How it showed.** A sample of 1% had 58 of 80 events.
+
+**Cause.** A file whose share came to no entry was run with `{first}` = `{last}`, as an empty file is, so that its job had outputs.
+
+**Fix.** It is not run. Merges pass over a sampled job that had no entries, and a merge job that has only such parts makes nothing. Two other empty ranges were tried, at 0 and at the file's end, and `TTreeReader` reads the whole file for both. Taking at least one entry was rejected, since small files would then count too much.
+
+**Test.** `entries.TestASampleOfNoEntryGivesNoEmptyRange`, `userapi.TestRangesThatAreLeftOutOrSampled`, `test_a_sample_may_have_no_entry_of_some_files_or_of_any`.
+
+**Cost.** Such a job has only its logs. Pilots of 0.7.0 still give the empty range.

@@ -115,3 +115,16 @@ def test_a_files_sample_is_the_same_beside_other_files_and_is_warned_of_once(gri
         )
     assert alone == beside
     assert len([one for one in said if "it is a sample" in str(one.message)]) == 2
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("files_per_job", [1, 4])
+def test_a_sample_may_have_no_entry_of_some_files_or_of_any(files_per_job):
+    some, none = (
+        tess.map(len, name, sample=share, files_per_job=files_per_job)
+        for name, share in (("tree", "0.04%"), ("wide", "0.000001%"))
+    )
+    with pytest.warns(UserWarning, match="sample"):
+        assert 1 <= some.result() == some.partial().value <= 3
+        with pytest.raises(tess.Error, match="never called"):
+            none.result()

@@ -179,7 +179,7 @@ func (svc *Service) grow(ctx context.Context, task uint64) error {
 			if j.failure == "" {
 				u.Files, err = svc.fetchParts(ctx, j.parts, j.name)
 			}
-			if err == nil {
+			if allIdle := len(j.parts) > 0 && len(u.GetFiles()) == 0; err == nil && !allIdle {
 				err = checkParts(u)
 			}
 			if errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrTooEarly) {

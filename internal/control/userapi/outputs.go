@@ -39,6 +39,7 @@ type output struct {
 	files   []*api.File
 
 	oneAttempt bool // its job had no other attempt, and so no pieces
+	idle       bool // its job may have had nothing to do, since a sample has none of its entries
 	resumed    bool // its logs may repeat or lack lines
 }
 
@@ -50,6 +51,9 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, stored: job.Output(), oneAttempt: len(job.Earlier) == 1}
 	o.resumed = slices.ContainsFunc(job.Earlier, func(run *queue.Run) bool {
 		return run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && run.GetAttempt().GetUsage().GetResumedLog()
+	})
+	o.idle = job.Task.Info.GetMerges() != "" && len(job.Files) == 0 || job.Task.Info.GetSampled() && slices.ContainsFunc(job.Earlier, func(run *queue.Run) bool {
+		return run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && run.GetAttempt().GetUsage().GetEntries() == 0
 	})
 	o.inSteps = api.KeepsSteps(job.Task.Info.GetSpec().GetProgram(), job.Steps.Count())
 	if o.stored == nil {
@@ -85,7 +89,7 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 				file := queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]})
 				file.Regions, o.files = o.stored.GetRegions(), append(o.files, file)
 			}
-			if len(o.files) == 0 && wanted != "" {
+			if len(o.files) == 0 && wanted != "" && !o.idle {
 				return invalid("job %s has no output %q: it has %s", o.name, wanted, strings.Join(names[:min(len(names), 10)], ", "))
 			}
 			return nil

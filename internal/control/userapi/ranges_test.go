@@ -50,4 +50,22 @@ func TestRangesThatAreLeftOutOrSampled(t *testing.T) {
 			t.Errorf("the samples are %q and %q", plain, fixed)
 		}
 	})
+	t.Run("merges pass over jobs with none, on every level", func(t *testing.T) {
+		t.Parallel()
+		g := all.with(t)
+		for _, name := range []string{"source-rntuple", "copy-tree", "copy-rntuple", "own-sum-tree", "own-sum-rntuple"} {
+			g.Write(g.Archive, "many/"+name+".root", must(os.ReadFile("../../data/rootfile/testdata/skims/"+name+".root"))(g))
+		}
+		g.Run("dataset", "add", "many", "many")
+		merged := g.merge(submit(g, "--dataset many --sample 0.000001%", "false"), "--fan-in", "2")
+		if g.Run("wait", merged); !g.get(merged).Sampled {
+			t.Error("the result is no sample")
+		}
+	})
+	t.Run("a file with no entry in the sample is not run", func(t *testing.T) {
+		t.Parallel()
+		if got := sample(all.with(t), "--sample 0.36%"); len(strings.Fields(got)) != 1 {
+			t.Errorf("the sample is %q", got)
+		}
+	})
 }

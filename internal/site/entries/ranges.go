@@ -35,9 +35,10 @@ func (d Division) First(step int) int64 {
 }
 
 // Runs reports whether the program must run for the steps from first up to end: if they have entries, or
-// start a file that has none, so that there are outputs even then.
+// start a file that has none, so that there are outputs even then. A sample of none of a file's entries
+// is not run, since ROOT's TTreeReader takes an empty range for the rest of the file.
 func (d Division) Runs(first, end int) bool {
-	return d.First(first) < d.First(end) || first == 0 && d.Entries == 0
+	return d.First(first) < d.First(end) || first == 0 && d.Entries+d.LeftOut == 0
 }
 
 // Reach returns where a run that starts at a step should end, at most at limit, to cover about want entries.

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
-
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestASampleIsTheSameHoweverItIsCutAndIsEven(t *testing.T) {
@@ -83,8 +81,12 @@ func TestEarlyRunsAreShortAndCostLittle(t *testing.T) {
 
 func TestASampleOfNoEntryGivesNoEmptyRange(t *testing.T) {
 	d := Division{Entries: 20, Steps: 100}.Sample(1e-9, 8, "a")
-	first, last := d.Range(0, d.Steps)
-	bugtest.Shows(t, d.Runs(0, d.Steps) && first == last, "4029: TTreeReader reads an empty range to the file's end", []int64{first, last})
+	if d.Runs(0, d.Steps) {
+		t.Error("it is run, and TTreeReader would read to the file's end")
+	}
+	if empty := (Division{Steps: 100}).Sample(0.5, 8, "a"); !empty.Runs(0, empty.Steps) {
+		t.Error("a file with no entries is not run")
+	}
 }
 
 func TestASampleIsTheSameWithFixedRanges(t *testing.T) {

@@ -106,11 +106,11 @@ func (a *Attempt) mayBeQuick(step, end int) (unknown bool) {
 
 // runEntries is runStep, for steps that may have no entries, and learns how long those take that they have.
 func (a *Attempt) runEntries(ctx context.Context, step, end int) ([]outputs.File, error) {
+	if mergesNothing := a.b.GetProgram().GetResult() != "" && len(a.b.GetInputs()) == 0; mergesNothing || a.counted.Idle(step, end) {
+		return nil, nil
+	}
 	if !a.counted.Covers(step) {
 		return a.runStep(ctx, step, end)
-	}
-	if a.counted.Idle(step, end) {
-		return nil, nil
 	}
 	first, last := a.counted.Between(step, end)
 	run, start := entries.Run{Entries: last - first, Warming: a.plan.StaysUp() && !a.resident.Up()}, time.Now()
