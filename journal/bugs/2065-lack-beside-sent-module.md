@@ -16,4 +16,6 @@
 
 **In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)). A listing of the working folder by compiled code or another program is left to the witnesses.
 
-`test_a_session[another program's listing of the working folder]` shows what is still open.
+**Since then.** The tracer cannot say what a folder was listed for, but a command can (`shell.py`). A wildcard, a bare `ls` or a `find . -name` in a command that Python starts now counts as a pattern, once the tracer has seen its folder listed. The sessions "another program's listing", "a shell's pattern" and "a search" test it.
+
+**Still open.** A listing inside a script or by compiled code. Counting every listing would refuse all work with ROOT, which lists the folder as it starts. `test_a_session[a listing of the working folder that no command shows]` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing compared their events.
 
-**Fix.** Where both trees have run or event numbers under CMS's or ATLAS's names, the first 64 must agree. A friend with no such column still cannot be told from another sample's.
+**Fix.** Where both trees have run or event numbers under CMS's or ATLAS's names, the first 64 must agree. A friend with no such column still cannot be told from another sample's, and no fix is possible: a sound friend of scores could have the very same name and bytes. Comparing other shared columns was rejected, since a friend may hold a corrected `pt`.
 
 **Test.** `rootfile.TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Without a tracer the job notes what Python itself opens or looks for, so that the usual lack is refused, in `tess.map` too. Compiled code is still unseen, so any other result gives the `Unchecked` warning.
 
+**Still open.** What compiled code misses there. Without ptrace or seccomp the kernel reports no failed lookup: inotify and fanotify tell only of files that exist. Matching the code's texts against the files at home would refuse any script that names its own plot. Keeping Python off such pilots would stop all its work on a grid that cannot trace. `test_without_a_tracer_a_lack_of_compiled_code_is_refused` is expected to fail.
+
 **Test.** `test_without_a_tracer_a_lack_is_refused_and_the_rest_is_unchecked`.
 
 **Cost.** A wrapper around `os.stat` on such machines; not measured.

@@ -74,6 +74,14 @@ CASES = {
     "one in a merged task": lacks("os.path.exists('sf.json')", "home/sf.json", "options = dict(files_per_job=1)"),
     "compiled code": lacks("ctypes.CDLL(None).access(b'sf/a.txt', 0) + 1", "sf/a.txt"),
     "another program": lacks("subprocess.call(['test', '-e', 'sf.json'])", "sf.json"),
+    "another program's listing": lacks("'a.dat' in subprocess.getoutput('ls')", "home/a.dat"),
+    "a shell's pattern": lacks("subprocess.getoutput('cat *.dat')[1:]", "b.dat", "options = dict(send='a.dat')"),
+    "a search": lacks("subprocess.check_output(['find', '.', '-name', 'sf.*'])", "sf.json"),
+    "stars that list nothing, or only what was sent": gives(
+        "int(subprocess.getoutput('echo $((2 * 3))')) + int(subprocess.getoutput('cat a.* | tr \\'*\\' 0'))",
+        7,
+        "options = dict(send='a.dat')",
+    ),
     "the home folder": lacks("os.path.exists(os.path.expanduser('~/table'))", "tilde/table"),
     "a part of a pattern": lacks("glob.glob('*.dat')[1:]", "b.dat", "options = dict(send='a.dat')"),
     "a listing": lacks("'b.txt' in os.listdir('sf')", "sf/b.txt", "options = dict(send='sf/a.txt')"),
@@ -298,8 +306,8 @@ STILL_OPEN = {
         "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 0).sum())",
         "refused|^gave 16.0$",
     ),
-    "another program's listing of the working folder": (
-        "fn = lambda events: masked(events, ('a.dat' in subprocess.getoutput('ls')) * rare(events))",
+    "a listing of the working folder that no command shows": (
+        "fn = lambda events: masked(events, ('a.dat' in subprocess.getoutput('eval ls')) * rare(events))",
         "refused|^gave 1.0$",
     ),
 }

@@ -1,6 +1,7 @@
 import concurrent.futures
 import json
 import os
+import signal
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -140,9 +141,48 @@ def test_an_interrupt_of_the_session_does_not_reach_a_batchs_commands(tmp_path, 
     assert str(os.getpgrp()) not in (tmp_path / "groups").read_text().split()
 
 
-@pytest.mark.xfail(reason="3324: no call is repeated at home", raises=AssertionError, strict=True)
 def test_a_call_does_not_lack_a_packages_setting_in_silence(monkeypatch):
+    def cut(scale):
+        return scale * getattr(json, "cut", 0)
+
+    monkeypatch.setattr(json, "cut", 25, raising=False)
+    with tess.Executor() as grid, tess.Executor(setup=lambda: setattr(json, "cut", 25)) as prepared:
+        lacking, sound = [grid.submit(cut, scale) for scale in (1, 2)], prepared.submit(cut, 1)
+    assert sound.result() == 25
+    for future in lacking:
+        with pytest.raises(tess.TaskFailed, match=r"0 in the job, and 25 here.*setup="):
+            future.result()
+
+
+def test_a_call_may_differ_at_home_for_other_reasons_and_writes_nothing_there(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    functions = os.getpid, os.getcwd, time.time, lambda: len(os.environ), lambda: Path("new").write_text("x")
+    with tess.Executor() as grid:
+        futures = [grid.submit(fn) for fn in (*functions, lambda: [ord(letter) for letter in set("abcdefgh")])]
+    assert all(future.result() for future in futures) and not os.listdir()
+
+
+@pytest.mark.xfail(reason="3324: a call with inputs is not repeated at home", raises=AssertionError, strict=True)
+def test_a_call_on_a_file_does_not_lack_a_packages_setting_in_silence(monkeypatch):
     monkeypatch.setattr(json, "cut", 25, raising=False)
     with tess.Executor() as grid:
-        future = grid.submit(lambda: getattr(json, "cut", 0))
+        future = grid.submit_on(lambda _: getattr(json, "cut", 0), "tree/part 0.root")
     assert future.exception() or future.result() == 25
+
+
+@pytest.mark.xfail(reason="3318: only a tracer sees what compiled code misses", raises=tess.Unchecked, strict=True)
+def test_without_a_tracer_a_lack_of_compiled_code_is_refused(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("cut.txt").write_text("25")
+    with tess.Executor(env={"TESS_TRACE": "0"}) as grid, pytest.raises(tess.TaskFailed):
+        grid.submit_on(lambda _: os.system("test -e cut.txt"), "tree/part 0.root").result()
+
+
+def test_a_command_fails_even_in_a_session_that_ignores_its_children():
+    earlier = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        assert "tree" in run("dataset", "list")
+        with pytest.raises(tess.UsageError, match="no-such-flag"):
+            run("submit", "--no-such-flag")
+    finally:
+        signal.signal(signal.SIGCHLD, earlier)

@@ -67,6 +67,42 @@ class Configured(Size):
     def run(self):
         self.output().dump([Cuts().flag, Cuts().laws, Cuts().luigis, configured("era"), configured("x"), at_import()])
 
+class Names(law.Task):
+    def output(self):
+        return law.LocalFileTarget("$STORE/names.json")
+    def run(self):
+        self.output().dump(["a", "bb"])
+
+class Listed(Size):
+    def tess_inputs(self):
+        return []
+    def workflow_requires(self):
+        return {"names": Names()}
+    @law.dynamic_workflow_condition
+    def workflow_condition(self):
+        return self.as_workflow().input()["names"].exists()
+    @workflow_condition.create_branch_map
+    def create_branch_map(self):
+        return self.input()["names"].load()
+    @workflow_condition.requires
+    def requires(self):
+        return Gain()
+    @workflow_condition.output
+    def output(self):
+        return law.LocalFileTarget(f"$STORE/{self.branch_data}.json")
+    def run(self):
+        self.output().dump(len(self.branch_data) * self.input().load()["gain"])
+
+class Chunks(Size):
+    def output(self):
+        return [law.LocalDirectoryTarget(f"$STORE/all/{self.branch}"), law.LocalDirectoryTarget("$STORE/all"),
+                law.LocalFileTarget(f"$STORE/rare{self.branch}", optional=True), super().output()]
+    def run(self):
+        chunks, _, rare, summary = self.output()
+        for old in (rare, *(chunks.child(f"{i}.json", type="f") for i in range(2))):
+            old.remove()
+        chunks.child("0.json", type="f").dump(1), summary.dump(1)
+
 class Sum(law.Task):
     def requires(self):
         return Count(offset=1, workflow="tess")
@@ -108,6 +144,23 @@ def test_a_branch_that_differs_in_its_job_fails(law_run, tmp_path, env, cause):
     done = law_run("tasks.Count", "--workflow=tess", "--offset=1", "--branches=2", **env)
     assert done.returncode != 0 and "differs in a job" in done.stderr and cause in done.stderr, done.stderr
     assert not (tmp_path / "store/out").exists()
+
+
+def test_branches_may_come_from_the_workflows_input(law_run, tmp_path):
+    done = law_run("tasks.Listed", "--workflow=tess", "--offset=0")
+    assert done.returncode == 0, done.stderr
+    assert [(tmp_path / f"store/{name}.json").read_text() for name in ("a", "bb")] == ["3", "6"]
+
+
+@pytest.mark.parametrize("workflow", ["local", "tess"])
+def test_what_a_branch_removes_of_its_old_outputs_is_removed(law_run, tmp_path, workflow):
+    (store := tmp_path / "store").joinpath("all/0").mkdir(parents=True)
+    for name in ("all/0/0.json", "all/0/1.json", "all/0/notes", "all/other", "rare0"):
+        (store / name).write_text("7")
+    done = law_run("tasks.Chunks", f"--workflow={workflow}", "--offset=0", "--branches=0")
+    assert done.returncode == 0, done.stderr
+    left = {str(path.relative_to(store)): path.read_text() for path in store.rglob("*") if path.is_file()}
+    assert left == {"all/0/0.json": "1", "all/0/notes": "7", "all/other": "7", "Chunks0.json": "1"}
 
 
 def test_a_required_branch_runs_on_the_grid_and_never_without_its_files(law_run, tmp_path):

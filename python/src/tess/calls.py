@@ -1,6 +1,8 @@
 """One call of an Executor: what its job runs, and what comes back."""
 
+import resource
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
@@ -10,6 +12,8 @@ from tess import ledger, parcel, receiving, results
 from tess.task import TaskFailed
 from tess.witness import Evidence
 
+AT_HOME = "at home"  # stands for the number of a call that is repeated there
+
 
 class Call(NamedTuple):
     fn: Callable[..., Any]  # gets the job's inputs as its arguments
@@ -18,8 +22,11 @@ class Call(NamedTuple):
 
 def main() -> None:
     number, (output, *inputs) = sys.argv[1], [Path(path).absolute() for path in sys.argv[2:]]
-    sys.path[:1] = str(Path(sys.path[0]).absolute()), str(Path.cwd())  # the second for modules that were sent
-    got = receiving.loads(parcel.read(f"call {number}"), prelude=parcel.read("prelude"))
+    if number != AT_HOME:
+        sys.path[:1] = str(Path(sys.path[0]).absolute()), str(Path.cwd())  # the second for modules that were sent
+    got = receiving.loads(parcel.read(f"call {number}"), number == AT_HOME, parcel.read("prelude"))
+    got.ledger.whole += getattr(got.value.fn, parcel.BRINGS, [])
+    began = time.monotonic()
     try:
         if got.value.setup:
             got.value.setup()
@@ -29,7 +36,9 @@ def main() -> None:
     except Exception as error:
         lacks = got.ledger.lacks()  # before the traceback looks for its sources
         value, trace = _portable(error, got.classes), traceback.format_exc().rstrip()
-    output.write_bytes(results.dumps((value, trace), Evidence(lacks, gaps={got.ledger.gap})))
+    peak = sum(resource.getrusage(whose).ru_maxrss for whose in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+    needs = {"seconds": time.monotonic() - began, "bytes": 1024 * peak}
+    output.write_bytes(results.dumps((value, trace), Evidence(lacks, gaps={got.ledger.gap}, needs=needs)))
 
 
 def _portable(error: Exception, classes: dict[str, type]) -> Exception | None:

@@ -4,10 +4,11 @@ So its subclasses, and whatever it was registered with, belong to the class that
 """
 
 import gc
-from collections.abc import Callable, Iterable, Iterator
+import sys
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from enum import EnumType
-from types import FunctionType, MemberDescriptorType
+from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
 from cloudpickle.cloudpickle import _lookup_class_or_track
@@ -76,6 +77,13 @@ def match_subclasses(theirs: list[tuple[type, list[type]]]) -> None:
             )
 
 
+def _is_a_packages(marker: object, own: Container[str]) -> bool:
+    """Tell an object that a package's class has, as law's decorators leave. A copy would not be the same."""
+    modules = (module for name, module in sys.modules.copy().items() if name not in own and type(module) is ModuleType)
+    kinds = {id(item): item for module in modules for item in vars(module).values() if issubclass(type(item), type)}
+    return any(item is marker and kind.__module__ not in own for kind in kinds.values() for item in vars(kind).values())
+
+
 class Adopter:
     """Takes the place of cloudpickle's functions that make a class."""
 
@@ -122,4 +130,6 @@ class Adopter:
                 is_pythons = name.startswith(("__", "_abc_")) or type(item) is MemberDescriptorType
                 if name not in attributes and (type(item) is FunctionType or not is_pythons):
                     type.__delattr__(value, name)
+                elif type(item) is type(attributes.get(name)) is object and _is_a_packages(item, self.modules):
+                    attributes[name] = item
         return set_state(value, (attributes, {}))

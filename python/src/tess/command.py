@@ -1,14 +1,17 @@
 """Calls to the `tess` command, which holds the rules for retries, failover, uploads and verification."""
 
+import os
 import re
 import select
 import shutil
+import signal
 import subprocess
 import sys
 import sysconfig
 import threading
 import warnings
 from collections.abc import Callable
+from contextlib import suppress
 from subprocess import DEVNULL, PIPE
 from typing import IO
 
@@ -37,6 +40,8 @@ def program() -> str:
 def _finish(command: list[str], follow: Callable[[str], None] | None) -> subprocess.CompletedProcess[str]:
     # Ctrl-C goes to a whole group of processes, and is not meant for what runs in the background.
     group = 0 if isinstance(threading.current_thread(), Background) else None
+    if is_wrapped := signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:  # Python would take every status for 0
+        command, group = ["/bin/sh", "-c", '"$@"; echo " $?" >&2', "sh", *command], 0
     with subprocess.Popen(
         command, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, encoding="utf-8", errors="replace", process_group=group
     ) as child:
@@ -47,8 +52,12 @@ def _finish(command: list[str], follow: Callable[[str], None] | None) -> subproc
                 follow(line)
             printed, notes = child.communicate()
         except BaseException:
-            child.kill()
+            with suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGKILL) if is_wrapped else child.kill()
             raise
+    if is_wrapped:
+        notes, _, status = notes.rpartition(" ")
+        child.returncode = int(status) if status.strip().isdecimal() else 1
     return subprocess.CompletedProcess(command, child.returncode, printed, notes)
 
 

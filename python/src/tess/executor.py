@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
 from tess import parcel
 from tess.command import Background, Error, Unavailable, UsageError, run
@@ -21,19 +21,34 @@ from tess.mapping import RESULT, VARIABLES, Unchecked
 from tess.snapshots import Snapshot
 from tess.task import Needs, Task, TaskFailed, flags
 
+if TYPE_CHECKING:
+    from tess.rehearsal import Rehearsal
+
 P = ParamSpec("P")
 T = TypeVar("T")
 
 # Calls that follow each other within GAP seconds share a task. Each of its jobs gets all of them, hence the limits.
 GAP, MOST_CALLS, MOST_BYTES = 0.1, 1000, 32 << 20
+MOST_REHEARSALS = 16  # of one executor, since each keeps a fork of the session until its call has ended
 LONGEST_WAIT = 10.0  # seconds between two looks at a task that has not ended
 
 
 class _Future(Future[Any]):
     doubt = ""
+    rehearsal: "Rehearsal | None" = None  # of its function
+    is_rehearsed = False  # itself
+
+    def rehearse(self, output: bytes | None) -> None:
+        if self.rehearsal and self.is_rehearsed:
+            self.rehearsal.hold(output)
+
+    def check(self) -> None:
+        if self.rehearsal and self.rehearsal.verdict:
+            raise TaskFailed(f"the result may be wrong, since {self.rehearsal.verdict}")
 
     def result(self, timeout: float | None = None) -> Any:
         value = super().result(timeout)
+        self.check()  # since the verdict may have come after the value
         if self.doubt:
             warnings.warn(self.doubt, Unchecked, stacklevel=2)
         return value
@@ -134,14 +149,24 @@ class _Batch(Background):
                 try:
                     one, output = self.waiting[number], (folder / str(job["job"]) / RESULT).read_bytes()
                     value, one.future.doubt = calls.result(output, one.classes, name)
+                    one.future.rehearse(output)
+                    one.future.check()
                 except Exception as error:  # which may be any that the function raised
                     self._settle(number, error=error)
                 else:
                     self._settle(number, value)
 
     def _settle(self, number: int, value: object = None, error: Exception | None = None) -> None:
-        if (future := self.waiting.pop(number).future).set_running_or_notify_cancel():
+        (future := self.waiting.pop(number).future).rehearse(None)
+        if future.set_running_or_notify_cancel():
             future.set_result(value) if error is None else future.set_exception(error)
+
+
+def _code(fn: Any) -> object:
+    """Return what is the same for all calls of one function."""
+    while isinstance(fn, functools.partial):
+        fn = fn.func
+    return getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))
 
 
 class Executor(concurrent.futures.Executor):
@@ -150,6 +175,8 @@ class Executor(concurrent.futures.Executor):
     Args:
         software, python: As for `tess.map`.
         setup: Runs in each job before the call. It makes packages' settings, and what cannot be sent.
+        check: Repeat each function's first call in a fork of this process, if it is quick and has no inputs, and
+            refuse its results if the jobs lack a setting.
         needs: Those options of `submit` that say what a job needs, such as `memory`, `cores` and `send`.
     """
 
@@ -158,6 +185,7 @@ class Executor(concurrent.futures.Executor):
         software: str | None = None,
         *,
         setup: Callable[[], object] | None = None,
+        check: bool = True,
         python: str | None = None,
         **needs: Unpack[Needs],
     ) -> None:
@@ -171,6 +199,8 @@ class Executor(concurrent.futures.Executor):
         self._setup, self._lock, self._is_shut = setup, threading.Lock(), False
         self._batches: list[_Batch] = []
         self._files: Snapshot | None = None
+        self._rehearsals: dict[object, Rehearsal] = {}  # by a function's code
+        self._most_rehearsals = MOST_REHEARSALS if check else 0
         self._prelude = b""  # see receiving.loads
 
     def _note_files(self) -> None:
@@ -187,8 +217,9 @@ class Executor(concurrent.futures.Executor):
     def submit_on(self, fn: Callable[..., T], /, *inputs: str) -> Future[T]:
         """Call `fn` with a local Path for each of the grid's files, which are named as in a task file."""
         from tess.calls import Call
+        from tess.rehearsal import Rehearsal
 
-        sent = parcel.pickled(Call(fn, self._setup), self._send, self._setup is not None)
+        sent = parcel.pickled(call := Call(fn, self._setup), self._send, self._setup is not None)
         waiting = _Waiting(_Future(), sent.classes, inputs)
         with self._lock:
             if self._is_shut:
@@ -198,6 +229,13 @@ class Executor(concurrent.futures.Executor):
             except (Error, OSError) as error:
                 waiting.future.set_exception(error if isinstance(error, Error) else UsageError(f"cannot send: {error}"))
                 return waiting.future
+            if (
+                (code := _code(fn)) not in self._rehearsals
+                and len(self._rehearsals) < self._most_rehearsals
+                and not inputs
+            ):
+                self._rehearsals[code], waiting.future.is_rehearsed = Rehearsal(call, sent), True
+            waiting.future.rehearsal = self._rehearsals.get(code)
             if not self._batches or not self._batches[-1].add(sent.data, waiting, self._files):
                 batch = _Batch(self._python, self._files, self._options, self._prelude)
                 batch.add(sent.data, waiting, self._files)

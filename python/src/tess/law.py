@@ -11,14 +11,15 @@ import pickle
 import shutil
 import tarfile
 import tempfile
-from collections.abc import Generator, Sequence
+from collections import Counter
+from collections.abc import Container, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import as_completed
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import law
 
-from tess import comparing, lawconfig, places
+from tess import comparing, lawconfig, parcel, places
 from tess.command import UsageError
 from tess.executor import Executor
 from tess.task import TaskFailed
@@ -33,8 +34,20 @@ def _local(targets: object) -> list[str]:
     return [os.path.abspath(getattr(target, "abspath", target.path)) for target in local]
 
 
-def _pack(paths: list[str]) -> bytes:
-    def within_limit(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+def _stamps(paths: list[str]) -> dict[str, tuple[int, int] | None]:
+    """Return each file and folder of some targets by its name in a pack, with what tells that a file has changed."""
+    found = {}
+    for number, top in enumerate(map(Path, paths)):
+        for path in filter(Path.exists, (top, *top.rglob("*"))):
+            stamp = None if path.is_dir() else (path.stat().st_size, path.stat().st_mtime_ns)
+            found[str(Path(str(number), path.relative_to(top)))] = stamp
+    return found
+
+
+def _pack(paths: list[str], but: Container[str] = ()) -> bytes:
+    def within_limit(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
+        if entry.name in but:
+            return None
         if packed.tell() + entry.size > MOST_BYTES:
             raise UsageError(f"{path} takes a branch's local targets past 1 GiB: keep such files in a dataset")
         return entry
@@ -62,6 +75,21 @@ def _unpack(packed: bytes, paths: list[str]) -> None:
                     os.replace(Path(beside, number), path)
 
 
+def _remove(names: list[str], paths: list[str]) -> None:
+    for number, _, rest in (name.partition("/") for name in sorted(names)):
+        if (path := Path(paths[int(number)], rest)).is_dir() and not path.is_symlink():
+            shutil.rmtree(path)
+        else:
+            path.unlink(missing_ok=True)
+
+
+def _shared(branches: Iterable[Any]) -> set[str]:
+    """Return the paths at or below which several branches have outputs."""
+    paths = (map(Path, _local(branch.output())) for branch in branches)
+    counts = Counter(str(above) for own in paths for above in {a for path in own for a in (path, *path.parents)})
+    return {path for path, count in counts.items() if count > 1}
+
+
 class _Branch(NamedTuple):
     """A branch as it is at home. Its job makes it anew from the parameters, and must get the same."""
 
@@ -69,12 +97,20 @@ class _Branch(NamedTuple):
     parameters: dict[str, Any]
     data: comparing.Flat
     targets: list[str]
-    inputs: bytes
+    paths: list[str]  # of its inputs, and of its own outputs, in which an earlier run may have left something
+    packed: bytes
 
     @classmethod
-    def of(cls, task: Any) -> "_Branch":
-        data, inputs = comparing.flatten(task.branch_data), _pack(_local(task.input()))
-        return cls(type(task), task.param_kwargs, data, _local([task.input(), task.output()]), inputs)
+    def of(cls, task: Any, also: list[str], shared: set[str]) -> "_Branch":
+        inputs, outputs = _local(task.input()), _local(task.output())
+        paths = list(dict.fromkeys([*inputs, *also, *(path for path in outputs if path not in shared)]))
+        return cls(
+            type(task), task.param_kwargs, comparing.flatten(task.branch_data), inputs + outputs, paths, _pack(paths)
+        )
+
+    def as_call(self) -> Any:
+        vars(call := functools.partial(_run, self))[parcel.BRINGS] = self.paths
+        return call
 
     def check(self, task: Any) -> None:
         other = comparing.difference(comparing.flatten(task.branch_data), self.data)
@@ -84,46 +120,78 @@ class _Branch(NamedTuple):
             raise RuntimeError(f"the branch differs in a job: {other}. Put what decides that in send or env")
 
 
-def _run(branch: _Branch, *files: Path) -> bytes:
+def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
+    """Return the outputs that the branch has written, and the names of those that it has removed."""
+    _Proxy.is_asking = True  # of every workflow, since a job has no use for the other branches
+    places.make_room(branch.targets + branch.paths)
+    _unpack(branch.packed, branch.paths)
     task = branch.kind(**branch.parameters)
     branch.check(task)
-    inputs, outputs = _local(task.input()), _local(task.output())
-    places.make_room(inputs + outputs)
-    _unpack(branch.inputs, inputs)
+    before = _stamps(outputs := _local(task.output()))
     task.tess_files = list(files)
     if isinstance(more := task.run(), Generator) and next(more, None) is not None:
         raise UsageError("a branch cannot yield tasks in a job: list them in requires()")
     if not task.complete():
         raise RuntimeError("the branch has run, and is not complete")
-    return _pack(outputs)
+    after = _stamps(outputs)
+    unchanged = {name for name, stamp in before.items() if stamp and stamp == after.get(name)}
+    return _pack(outputs, unchanged), list(before.keys() - after.keys())
 
 
 class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
     workflow_type = "tess"
+    is_asking = False  # what the branches require
+    _reads_input = False  # whether making the branches calls the workflow's input(), and so its requires()
 
     def _incomplete(self) -> list[Any]:
         return [branch for branch in self.task.get_branch_tasks().values() if not branch.complete()]
 
     def requires(self) -> Any:
-        """Add what the branches require, since no job can run it. A branch would run at home, so ask its workflow."""
-        required, others, wanted = super().requires(), [], dict[Any, set[int]]()
+        """Add what the branches require, since no job can run it, unless they are made from the rest's outputs."""
+        required = super().requires()
+        if self.is_asking:
+            self._reads_input = True
+            return required
+        self.is_asking = True
+        try:
+            self.task.get_branch_map()
+            if not self._reads_input:
+                required["tess_branches"] = self._required_by_branches()
+        finally:
+            del self.is_asking
+        return required
+
+    def _required_by_branches(self) -> list[Any]:
+        """A branch would run at home, so ask its workflow."""
+        others, wanted = [], dict[Any, set[int]]()
         for task in law.util.flatten([branch.requires() for branch in self._incomplete()]):
             if isinstance(task, TessWorkflow) and task.is_branch() and task.effective_workflow == self.workflow_type:
                 wanted.setdefault(task.req_workflow(), set()).add(task.branch)
             else:
                 others.append(task)
-        required["tess_branches"] = others + [
-            flow.req_workflow(branches=tuple(sorted(wanted[flow]))) for flow in wanted
-        ]
-        return required
+        return others + [flow.req_workflow(branches=tuple(sorted(wanted[flow]))) for flow in wanted]
 
-    def run(self) -> None:
+    def run(self) -> Iterator[Any] | None:
+        def after(tasks: list[Any]) -> Iterator[Any]:
+            yield tasks
+            self._run_branches()
+
         super().run()
-        grid, errors = Executor(**{"name": self.task.task_family, **self.task.tess_options()}), []
+        if self._reads_input and (late := [task for task in self._required_by_branches() if not task.complete()]):
+            return after(late)
+        self._run_branches()
+        return None
+
+    def _run_branches(self) -> None:
+        own = [task.output() for task in law.util.flatten(super().requires())] if self._reads_input else []
+        describe = functools.partial(
+            _Branch.of, also=_local(own), shared=_shared(self.task.get_branch_tasks().values())
+        )
+        grid, errors = Executor(**{"name": self.task.task_family, **self.task.tess_options(), "check": False}), []
         grid._prelude = pickle.dumps(lawconfig.Configuration())
         try:
             branches = {
-                grid.submit_on(functools.partial(_run, _Branch.of(branch)), *branch.tess_inputs()): branch
+                grid.submit_on(describe(branch).as_call(), *branch.tess_inputs()): branch
                 for branch in self._incomplete()
             }
             total = len(self.task.get_branch_map())
@@ -133,7 +201,9 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
                     self.task.logger.error("branch %d failed: %r", branch.branch, error)
                     errors.append(error)
                 else:
-                    _unpack(future.result(), _local(branch.output()))
+                    packed, removed = future.result()
+                    _remove(removed, outputs := _local(branch.output()))
+                    _unpack(packed, outputs)
                 self.task.publish_progress(100 * (1 - len(branches) / total))
         finally:
             grid.shutdown(cancel_futures=True)

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, TypeAlias
 
+from tess import shell
 from tess.places import Layout, is_within
 
 Lack: TypeAlias = tuple[str, frozenset[str], int]
@@ -34,10 +35,11 @@ class Ledger:
         self._file, self._offset = os.environ.pop("TESS_LEDGER", ""), 0
         self._stand_ins, self._working = stand_ins, layout.working
         self.names, self._starts = set[str](), set[str]()
-        self._whole = [*_STATE, *(os.path.join(layout.working, file) for file in code if file)]
-        self._whole += [path for path in layout.sent if os.path.exists(path)]
+        self.whole = [*_STATE, *(os.path.join(layout.working, file) for file in code if file)]
+        self.whole += [path for path in layout.sent if os.path.exists(path)]
         self.imported, self.kept = set[Lack](), set[Lack]()  # what the imports lacked, and those of it that count
         self._records: set[tuple[str, str]] = set()
+        self._expected = set[str]()  # the patterns of the latest command, which count once their folder is listed
         # These are listed for a module or a pattern. ROOT and other Pythons do that with the first ones as they start.
         self._searched = {layout.working, *(os.path.dirname(path) for path in layout.sent if path.endswith(".py"))}
         self.gap = "" if self._file.startswith("/") else "a job ran on a machine that does not trace names"
@@ -81,7 +83,9 @@ class Ledger:
                 if record[0] == "!":
                     self.gap = f"a job's names were not all traced: {record[1:]}"
                 elif record[0] != "F" and self._theirs(record[1:]):
-                    self._records.add((record[0], os.path.normpath(record[1:])))
+                    self._records.add((record[0], path := os.path.normpath(record[1:])))
+                    if record[0] == "L":
+                        self._records |= {("G", p) for p in self._expected if os.path.dirname(p) == glob.escape(path)}
 
     @contextmanager
     def deaf(self) -> Iterator[None]:
@@ -99,6 +103,11 @@ class Ledger:
         """The tracer sees that a folder is listed, but not for which of its names."""
         if event in ("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"):
             self._records.add(("G", _pattern(event, arguments)))
+        elif event in ("os.system", "subprocess.Popen"):
+            if (patterns := shell.patterns(event, arguments)) or self._expected:
+                self._read()
+                self._expected = patterns
+                os.path.exists(_ANEW)
         elif event in ("open", "os.mkdir") and not self._is_traced:
             self._looked("W" if event != "open" or arguments[2] & os.O_CREAT else "M", arguments[0])
         elif event in ("os.listdir", "os.scandir") and not isinstance(arguments[0], int):
@@ -121,7 +130,7 @@ class Ledger:
     def _theirs(self, path: str) -> str | None:
         """Return the caller's path for one of the job's, unless a difference there says nothing about the result."""
         path = self._at_home(os.path.normpath(path))
-        if is_within(path, self._whole) or path in ("", "/", "/tmp", "/var/tmp"):
+        if is_within(path, self.whole) or path in ("", "/", "/tmp", "/var/tmp"):
             return None
         if _MACHINES.match(path) and not (self._working != "/" and is_within(path, [self._working])):
             return path if path.startswith(tuple(self._starts)) else None

@@ -18,6 +18,7 @@ from tess.command import UsageError
 NAME = "tess-map.pyz"
 RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
 TAKES_EMPTY_FILES = "tess_takes_empty_files"  # an attribute of a function that reads `chunk.url` itself
+BRINGS = "tess_brings"  # an attribute of a call, with the paths that it makes as they are at home
 
 # A pickled function is byte code, which another version of Python would misread.
 MAIN = """\

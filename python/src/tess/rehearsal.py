@@ -1,0 +1,76 @@
+"""Checks an Executor's first call of each function at home, if that was quick.
+
+A call may return anything, such as its machine's name, so a job's differing from the session shows nothing by itself.
+But if new processes here agree with the job, and the session does not, then it has something that was not sent.
+"""
+
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any
+
+from tess import calls, comparing, forks, parcel, results, sending
+from tess.sending import Sent
+
+_MOST_SECONDS, _MOST_BYTES = 5, 1 << 30  # that the job's call may have taken
+_PATIENCE = 30  # seconds, for each run here
+
+
+class Rehearsal:
+    """Keeps a fork of the session as it was at the call. No run in it can write a file or reach the network."""
+
+    def __init__(self, call: calls.Call, sent: Sent) -> None:
+        self.verdict = ""
+        self._fork: Connection | None = None
+        with sending.lock, suppress(OSError, forks.Failed):
+            self._fork = forks.leave(lambda output: _judge(call, sent, output))
+
+    def hold(self, output: bytes | None) -> None:
+        """Compare with what the call's job has left, if anything, and let the fork go."""
+        if fork := self._fork:
+            self._fork = None
+            with fork, suppress(forks.Failed):
+                self.verdict = forks.ask(fork, (output,), 5 * _PATIENCE) if output else ""
+
+
+def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
+    def flat(pickled: bytes) -> comparing.Flat:
+        return comparing.flatten(results.Reader(pickled, sent.classes).load()[0])
+
+    def in_session() -> comparing.Flat:
+        forks.shield(offline=True)
+        if call.setup:
+            call.setup()
+        return flat(results.dumps([call.fn()]))
+
+    def anew(seed: str) -> Any:
+        def run() -> comparing.Flat:
+            forks.shield(offline=True)
+            application = Path(tempfile.mkdtemp(), parcel.NAME)
+            application.write_bytes(parcel.application("calls", {f"call {calls.AT_HOME}": sent.data, "prelude": b""}))
+            env = {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), "PYTHONHASHSEED": seed}
+            answer = application.with_name("answer")
+            subprocess.run([sys.executable, application, calls.AT_HOME, answer], env=os.environ | env, check=True)
+            return flat(answer.read_bytes())
+
+        return forks.run(run, _PATIENCE)
+
+    (value, trace), evidence = (reader := results.Reader(output, sent.classes)).load(), reader.evidence()
+    if trace or evidence.needs["seconds"] > _MOST_SECONDS or evidence.needs["bytes"] > _MOST_BYTES:
+        return ""
+    theirs, ours = comparing.flatten(value), forks.run(in_session, _PATIENCE)
+    if not (what := comparing.difference(theirs, ours)):
+        return ""
+    if pickle.dumps(forks.run(in_session, _PATIENCE)) != pickle.dumps(ours):
+        return ""
+    if comparing.have_same_numbers(theirs, ours) or any(comparing.difference(theirs, anew(seed)) for seed in "12"):
+        return ""
+    return (
+        f"the function computes something else in a job than here: {what}. A job does not run your script or "
+        "notebook, so make packages' settings in setup=. If the difference is meant, use check=False"
+    )
