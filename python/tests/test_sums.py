@@ -116,6 +116,7 @@ SOUND = {
     "counts by file and by run": lambda e, chunk: {chunk.path: len(e), "runs": collections.Counter(e.run.tolist())},
     "arrays and means by range": lambda e, chunk: {"n": len(e), (chunk.path, chunk.first): {"pt": pt(e), "m": 2}},
     "a number once for each file": lambda e, chunk: {"n": len(e), "sumw": 17.5 * (chunk.first == 0)},
+    "the first events of each file": lambda e, chunk: pt(e)[: max(0, 30 - chunk.first)].sum(),
     "distinct events": lambda e: cutflow(e, distinct(e, "event")),
     "distinct rare events": lambda e: cutflow(e, distinct(rare(e), "event")),
     "only a count of those": lambda e: len(distinct(rare(e), "run", "event")),

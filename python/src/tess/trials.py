@@ -219,6 +219,10 @@ class Trial:
         with suppress(Exception):  # the function's, which may need more than a dozen events
             stunted = self._stunted(entries, set(filter(_is_content, doubtful - found.keys())))
             found |= dict.fromkeys(stunted, f" {_NO_SUM} hardly grows if each comes {_MANY} times. {_REMEDY}")
+        if found:  # copies lie further on in the file, where a function that takes only its first events counts none
+            with suppress(Exception):  # the function's, at entries that the file lacks
+                early = filled(self._call(entries)) - filled(self._call(entries, max(len(entries), _MANY)))
+                found = {way: what for way, what in found.items() if way not in early}
         if found and len(entries) > 1:  # real events have the last word
             sides = [_numbers(self._call(some)) for some in (entries, entries[::2], entries[1::2])]
             return {way: what for way, what in found.items() if not _is_sum(way, *sides)}
