@@ -205,6 +205,9 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	if r == nil {
 		return
 	}
+	if r.Index > 0 {
+		s.matcher.ChargeOverrun(r)
+	}
 	s.Release(id)
 	delete(s.runs, id)
 	j := r.Job

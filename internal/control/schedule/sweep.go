@@ -97,6 +97,7 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 		default:
 			g.Review(g.Running[at])
 			g.ReviewFlows(g.Running[at])
+			s.matcher.ChargeOverrun(g.Running[at])
 			w.runs = append(w.runs, g.Running[at])
 		}
 	}

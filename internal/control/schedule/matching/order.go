@@ -139,8 +139,8 @@ func (m *Matcher) postPlainly(j *state.Job, r *state.Region) (state.Tier, float6
 // ConsiderExpress lets a small task go before everything else, out of an allowance that gives a user about a hundredth
 // of the grid that way. Splitting a large task into small ones therefore gains almost nothing.
 func (m *Matcher) ConsiderExpress(j *state.Job) {
-	u, small := j.Task.Owner, max(4, m.Capacity/250)*m.Length
-	if !m.Planned() || !j.Task.Small() || j.TaskWork() > small {
+	u, small := j.Task.Owner, m.small()
+	if !m.Planned() || !j.Task.Small() || j.TaskWork() > small || m.overdrawn(u) {
 		return
 	}
 	u.Rushed, u.RushedAt = max(0, u.Rushed-(m.Now-u.RushedAt)*m.Capacity/100), m.Now
@@ -156,13 +156,16 @@ func (m *Matcher) short(j *state.Job) bool { return j.TaskWork() < m.Weights.Sho
 // A user may have a fiftieth of the grid that way.
 func (m *Matcher) considerShort(j *state.Job) {
 	t, u := j.Task, j.Task.Owner
-	if !t.Short && !j.Express && j.Home != nil && m.short(j) && u.ShortUntil <= m.Now+m.Length {
+	if !t.Short && !j.Express && j.Home != nil && m.short(j) && u.ShortUntil <= m.Now+m.Length && !m.overdrawn(u) {
 		t.Short, u.ShortUntil = true, max(u.ShortUntil, m.Now)+50*j.TaskWork()/m.Capacity
 	}
 }
 
 // Review brings up to date what j needs of a machine. The caller places it again.
 func (m *Matcher) Review(j *state.Job) {
+	if (j.Express || j.Task.Short) && m.overdrawn(j.Task.Owner) {
+		j.Express, j.Task.Short = false, false
+	}
 	m.considerShort(j)
 	before := j.Need
 	if !j.Saves {

@@ -185,6 +185,7 @@ type Run struct {
 	Started  float64
 	Held     float64 // how long it had its cores, once it has released them
 	Left     float64 // how much longer it was expected to take, when it was last reviewed
+	Overrun  float64 // seconds past its forecast that its user has been charged for
 	Freed    int64   // the disk that it gave back when only its output was left
 	Index    int     // in grid.running, from 1; 0 if it is not there
 	Step     uint32  // the first that it has not finished

@@ -11,29 +11,30 @@ import (
 // advance on what they have running, over their weight. The advance is the same for every core,
 // so a user's own estimates cannot move their share.
 type User struct {
-	Name, group      string
-	serial           uint64
-	priority         uint64 // in the treaps
-	Weight           float64
-	Used             float64 // decayed core-seconds, as of settled
-	settled          float64
-	cores            int
-	Running          int
-	Stocked          int  // jobs
-	Capped           bool // has as many jobs running as a user may
-	Tasks            int
-	Pilots           int // that serve only this user
-	Share            float64
-	Delayed          int     // transfers
-	Due              int     // jobs
-	Rushed, RushedAt float64 // core-seconds of small tasks that went first, and when
-	ShortUntil       float64 // when the short tasks that went first will have been paid for
-	Waiting          float64 // core-seconds in the window
-	LinkBytes        float64 // staged because jobs were due; they decay like used
-	priorities       priorities
-	feeds            map[feedKey]*feed
-	seats            []*Seat // by board index; nil where it never had a job
-	seated           []*Seat // the same, without the gaps
+	Name, group        string
+	serial             uint64
+	priority           uint64 // in the treaps
+	Weight             float64
+	Used               float64 // decayed core-seconds, as of settled
+	settled            float64
+	cores              int
+	Running            int
+	Stocked            int  // jobs
+	Capped             bool // has as many jobs running as a user may
+	Tasks              int
+	Pilots             int // that serve only this user
+	Share              float64
+	Delayed            int     // transfers
+	Due                int     // jobs
+	Rushed, RushedAt   float64 // core-seconds of small tasks that went first, and when
+	Overrun, OverrunAt float64 // core-seconds by which the jobs that went first have outlasted their forecasts, and when
+	ShortUntil         float64 // when the short tasks that went first will have been paid for
+	Waiting            float64 // core-seconds in the window
+	LinkBytes          float64 // staged because jobs were due; they decay like used
+	priorities         priorities
+	feeds              map[feedKey]*feed
+	seats              []*Seat // by board index; nil where it never had a job
+	seated             []*Seat // the same, without the gaps
 }
 
 // shareStep is the relative change of a share below which a user's seats stay where they are.
