@@ -164,6 +164,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The model against real processes](model-check.md)
 - [A real peer runs the night](peer-night.md)
 - [The independent check of release 0.7](promises-0.7.md)
+- [The exceptions to P4 and P6](promise-exceptions.md)
 - [An independent check of columns, streams and caches](promises-columns.md)
 - [An independent check of the promises about outputs](promises-outputs.md)
 - [An independent check of cuts, outages, demotion, slow servers and the upgrade](cuts-check.md)

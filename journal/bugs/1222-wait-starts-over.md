@@ -6,4 +6,4 @@
 **Fix.** The binding gives the time of the attempts since the last save or finished piece, and the pilot takes it off the wait. After 32 such attempts, which the history may not all hold, only the least wait is left.
 **Test.** `TestTheWaitForASaveIsCountedOverAllAttemptsSinceIt`, `TestWhatEarlierAttemptsWaitedForASaveIsNotWaitedAgain`, `TestWhatEarlierMergesWaitedForAPartIsNotWaitedAgain`.
 **Cost.** Two new fields in the binding. Attempts that saved nothing for another reason shorten the wait too.
-**Open.** Each attempt still waits five leases, as in 0.5.0. `tess why` speaks of inputs meanwhile, and does not name the caches. Neither was attempted.
+**Later.** `tess why` spoke of inputs during that wait. The pilot now says that the attempt is loading its save, and `tess why` says so (`TestWhyDoesNotBlameTheInputsOfAJobThatHasNone`).

@@ -67,3 +67,24 @@ func TestLostWorkIsExcusedOnlyOnTheOtherSideOfACut(t *testing.T) {
 		}
 	}
 }
+
+// The first attempt is cut off from 5 s to 50 s, and works until 40 s. The second starts elsewhere at 30 s, with none of that.
+func TestAfterACutAJobMustGoOnFromTheFurthestSave(t *testing.T) {
+	for resumedS, want := range map[float64]int{21: 1, 39: 0} {
+		j := &job{
+			Job: &scenario.Job{Checkpoints: true},
+			records: []*history.Job{{Attempts: []history.Attempt{
+				{ID: "1", Region: "cut", EndedS: 30, Outcome: "lost"}, {ID: "2", BoundS: 30, EndedS: 51, Outcome: "stopped"}, {ID: "3", BoundS: 51, EndedS: 99, Outcome: history.Succeeded},
+			}}},
+			executions: []*history.Execution{
+				{Attempt: "1", ToS: 40, ReachedS: 40}, {Attempt: "2", FromS: 30, ToS: 51, ReachedS: 21}, {Attempt: "3", FromS: 51, ToS: 99, ResumedS: resumedS, ReachedS: resumedS + 48, Busy: []scenario.Span{{From: 51, To: 99}}},
+			},
+		}
+		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
+		n.CheckpointIntervalS, n.start.LeaseS = 1, 1
+		n.faults = []timed[history.Fault]{{5, &history.Fault{Event: scenario.Event{Action: scenario.Partition, Kind: scenario.KindRegion, Target: "cut", DurationS: 45}}}}
+		if n.measureReclaims(r); r.Reclaims.BehindAfterCut != want {
+			t.Errorf("from %v s: %+v", resumedS, r.Reclaims)
+		}
+	}
+}

@@ -30,6 +30,10 @@ type Reclaims struct {
 	Examples    []string `json:"over_one_save_examples,omitempty"`
 	// Excused counts those that lost more than that, but no more than faults of their caches or network explain.
 	Excused int `json:"over_one_save_excused"`
+	// BehindAfterCut counts the jobs that went on from further back than a save of theirs, though no cut hid it any more.
+	BehindAfterCut int `json:"behind_after_cut"`
+	// RedoneAcrossCutsS is the work of jobs that save which was done on both sides of a cut.
+	RedoneAcrossCutsS float64 `json:"redone_across_cuts_s"`
 	// TriesUsed counts the attempts of any sound job that were charged to it, other than for its crashes.
 	TriesUsed   int      `json:"tries_used"`
 	TryExamples []string `json:"tries_used_examples,omitempty"`
@@ -127,6 +131,7 @@ func (n *Night) measureReclaims(r *Report) {
 		}
 		for _, piece := range j.pieces() {
 			n.judgePiece(j, piece, &r.Reclaims, &l)
+			n.judgeReunion(j, piece, &r.Reclaims)
 		}
 		interrupted := slices.ContainsFunc(j.last().Attempts, func(a history.Attempt) bool {
 			return (a.Outcome == "reclaimed" || a.Outcome == "lost" || a.Outcome == "system_fault") && j.execution(a.ID) != nil
@@ -207,6 +212,9 @@ func (r *Reclaims) violations() []string {
 	found := []string{}
 	if r.OverOneSave > 0 {
 		found = append(found, fmt.Sprintf("P6: %d interruptions cost more than one save", r.OverOneSave))
+	}
+	if r.BehindAfterCut > 0 {
+		found = append(found, fmt.Sprintf("P6: %d jobs lost saved work across a cut", r.BehindAfterCut))
 	}
 	if r.TriesUsed > 0 {
 		found = append(found, fmt.Sprintf("P6: %d attempts of sound jobs used up a try", r.TriesUsed))

@@ -223,7 +223,7 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 	var savedMs int64
 	var racer *api.Usage     // that has saved
 	var beside []*api.Resume // handouts that were not known to be ahead. The pilot looks at their saves too, and takes the furthest.
-	saved, named := 0, map[string]bool{}
+	saved, named, outrun := 0, map[string]bool{}, false
 	for _, run := range slices.Backward(earlier) {
 		a := run.GetAttempt()
 		told := a.GetUsage().GetSaves() > 0
@@ -233,6 +233,8 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 		}
 		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial(), SavedS: a.GetUsage().GetSavedS()}
 		r.Handout = a.GetId().GetHandout()
+		r.RanOn = run.Untold() && racer == nil && len(resumes) > 0 && (outrun || !named[a.GetRegion()])
+		outrun = outrun || a.GetCause() == api.Cause_CAUSE_OUTRUN
 		if run.Racer() {
 			racer = a.GetUsage()
 		} else if racer != nil && a.GetUsage().GetNextStep() <= racer.GetNextStep() { // the slower machine's longer time is not more work

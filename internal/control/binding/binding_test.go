@@ -35,3 +35,15 @@ func TestTheLastSaveIsNamedAfterManyAttemptsThatSavedNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAttemptThatWasLostInAnotherRegionMayHaveRunOn(t *testing.T) {
+	for region, ranOn := range map[string]bool{"east": true, "west": false} {
+		earlier := []*queue.Run{
+			{Attempt: &api.Attempt{Id: &api.AttemptID{Attempt: 1}, Region: region, Outcome: api.Outcome_OUTCOME_LOST}},
+			{Attempt: &api.Attempt{Id: &api.AttemptID{Attempt: 2}, Region: "west", Outcome: api.Outcome_OUTCOME_LOST}},
+		}
+		if resumes := NewBuilder(nil, nil, &api.Directory{}).resumes(&api.AttemptID{Attempt: 3}, earlier, false); resumes[1].GetRanOn() != ranOn {
+			t.Errorf("after one in the %s: %v", region, resumes)
+		}
+	}
+}

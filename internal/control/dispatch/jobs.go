@@ -45,6 +45,8 @@ type attempt struct {
 
 	phase       api.Held_Phase
 	usage       *api.Usage
+	loadsSave   bool
+	ledBy       *api.Usage                      // of an attempt that is over, until the two have been compared
 	whenRaced   *api.Usage                      // nil under a new leader
 	keptUntil   float64                         // its wall time when it was last heard to have its saves kept
 	resultBytes int64                           // that it is storing

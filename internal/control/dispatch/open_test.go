@@ -13,9 +13,11 @@ import (
 
 func TestWhyDoesNotBlameTheInputsOfAJobThatHasNone(t *testing.T) {
 	s, _ := schedule.New(schedule.Config{Lease: 1, HalfLife: 1}, nil)
-	loadingItsSave := &attempt{pilot: &pilot{site: &site{}}, phase: api.Held_PHASE_FETCHING, stalled: true}
+	loadingItsSave := &attempt{pilot: &pilot{site: &site{}}, phase: api.Held_PHASE_FETCHING, stalled: true, loadsSave: true}
 	why := (&reconciler{stocks: s.Stocks(), health: &health.Grid{}}).whyRunning(loadingItsSave)
-	bugtest.Shows(t, strings.Contains(why, "inputs") && !strings.Contains(why, "save"), "1222: a wait for the last save is put down to the inputs", why)
+	if strings.Contains(why, "inputs") || !strings.Contains(why, "save") {
+		t.Error(why)
+	}
 }
 
 func TestARecallOfOtherFilesExcusesNoStall(t *testing.T) {

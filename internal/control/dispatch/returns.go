@@ -84,7 +84,7 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 			return
 		case a == nil || !stock.Reported(report):
 			*verdict = api.ReturnResponse_VERDICT_SETTLED
-			r.overtake(report)
+			r.overtake(s.GetIncarnation(), report.GetId(), report.GetUsage())
 		case report.GetParked() != nil && !short && r.carries(relay.GetName(), a, s.GetStuck()):
 			*verdict = api.ReturnResponse_VERDICT_CARRY
 		}
@@ -180,27 +180,6 @@ func (r returns) endDoubts() {
 				d.ending = true
 				r.log(op, func(bool) { r.settle(schedule.JobID{Task: task, Job: job}, d) })
 			}
-		}
-	}
-}
-
-// overtake stops an attempt that began in ignorance of a handout which is over, if that one's saves are well ahead of it.
-func (r returns) overtake(handout *api.Report) {
-	id, saved := attemptID(handout.GetId()), handout.GetUsage().GetSavedS()
-	if id.Handout == 0 || saved == 0 {
-		return
-	}
-	j := r.job(id.JobID)
-	if j == nil || len(j.History.GetPieces()) > 0 {
-		return
-	}
-	at := slices.IndexFunc(j.Earlier, func(run *queue.Run) bool { return attemptID(run.GetAttempt().GetId()) == id })
-	if at < 0 || !j.Earlier[at].LeftNothing() || r.dir.Refuses(&api.Claims{Id: j.Earlier[at].GetToken()}) {
-		return
-	}
-	for _, run := range j.Earlier[:at] {
-		if a := r.attemptOf(run); a != nil && !run.Handout() && j.History.GetSavedS()+r.now-a.bound+r.lease() < saved && a.phase != api.Held_PHASE_UPLOADING {
-			r.abort(a, api.Cause_CAUSE_OUTRUN, "an attempt in a region that was cut off had saved more")
 		}
 	}
 }

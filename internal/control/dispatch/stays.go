@@ -7,19 +7,20 @@ import (
 
 // logStays tells the log of the attempts that p still has though they have ended, so that their visits to its host are whole.
 func (r *reconciler) logStays(p *pilot) {
-	stay := func(id *api.AttemptID, wall, saved float64) {
+	stay := func(id *api.AttemptID, wall float64, used *api.Usage) {
 		if r.own(p, id) != nil {
 			return
 		}
 		if o, _ := p.findOver(id); !o.finished { // a busy pilot repeats most reports before it hears that they are settled
-			r.logStay(p, id, wall, saved)
+			r.logStay(p, id, wall, used.GetSavedS())
+			r.about(id.GetTask(), func() { r.overtake(p.id, id, used) })
 		}
 	}
 	for _, h := range p.request.GetHeld() {
-		stay(h.GetId(), 0, h.GetUsage().GetSavedS())
+		stay(h.GetId(), 0, h.GetUsage())
 	}
 	for _, report := range p.request.GetReports() {
-		stay(report.GetId(), report.GetUsage().GetWallS(), report.GetUsage().GetSavedS())
+		stay(report.GetId(), report.GetUsage().GetWallS(), report.GetUsage())
 	}
 }
 

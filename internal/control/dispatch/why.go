@@ -71,6 +71,8 @@ func (r *reconciler) whyRunning(a *attempt) string {
 		return "it has ended on " + where + ", which is storing its output"
 	case a.usage.GetUnsaved() != "":
 		return fmt.Sprintf("it computes on %s, but its saves are not being kept, so a reclaim would cost all since the last: %s", where, a.usage.GetUnsaved())
+	case a.loadsSave:
+		return fmt.Sprintf("on %s it is waiting for its last save; `tess grid` shows any caches that are down", where)
 	case a.stalled:
 		return fmt.Sprintf("on %s it is waiting for its inputs to reach region %s", where, p.region)
 	}

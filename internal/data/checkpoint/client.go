@@ -108,6 +108,7 @@ type Client struct {
 	stores    *liveness.Client
 	region    string
 	directory func() *api.Directory
+	loading   sync.Map // by api.AttemptKey
 
 	mu     sync.Mutex
 	strays map[string][]server // by jobPath: where saves lie that Discard would not find by itself

@@ -25,6 +25,7 @@ import (
 type Extent struct {
 	Next   int           // the first step that is not finished
 	Within time.Duration // the program's time in that step
+	CPU    time.Duration // and its processor time, if that is known
 }
 
 // ExtentOf reads a save's note. One that cannot be read has got nowhere.
@@ -32,6 +33,7 @@ func ExtentOf(m *parcel.Manifest) Extent {
 	var note struct {
 		First, Steps int
 		Ran          time.Duration `json:"ran_ns"`
+		CPU          time.Duration `json:"cpu_ns"`
 		Runs         []struct {
 			End int
 			Ran time.Duration `json:"ran_ns"`
@@ -41,13 +43,18 @@ func ExtentOf(m *parcel.Manifest) Extent {
 		return Extent{}
 	}
 	if len(note.Runs) == 0 {
-		return Extent{note.First + note.Steps, note.Ran}
+		return Extent{note.First + note.Steps, note.Ran, note.CPU}
 	}
 	last := note.Runs[len(note.Runs)-1]
-	return Extent{last.End, note.Ran - last.Ran}
+	return Extent{last.End, note.Ran - last.Ran, note.CPU}
 }
 
+// compare goes by processor time within a step, since a machine may be starved. A program that uses next to none does its work elsewhere.
 func (e Extent) compare(o Extent) int {
+	const idle = 4 // it then has under a quarter of a core
+	if min(e.CPU, o.CPU) > 0 && (idle*e.CPU > e.Within || idle*o.CPU > o.Within) {
+		return cmp.Or(cmp.Compare(e.Next, o.Next), cmp.Compare(e.CPU, o.CPU), cmp.Compare(e.Within, o.Within))
+	}
 	return cmp.Or(cmp.Compare(e.Next, o.Next), cmp.Compare(e.Within, o.Within))
 }
 
@@ -55,7 +62,7 @@ func (e Extent) compare(o Extent) int {
 func (l *line) beats(o *line) bool {
 	own, other := l.extent, o.extent
 	if l.forked() != o.forked() {
-		own.Within, other.Within = min(own.Within, 1), min(other.Within, 1)
+		return own.Next > other.Next || own.Next == other.Next && own.Within > 0 && other.Within == 0
 	}
 	return own.compare(other) > 0
 }
@@ -66,7 +73,7 @@ func (l *line) forked() bool { return l.resume[0].GetForkCapability() != "" }
 type line struct {
 	id     *api.AttemptID // under which they are filed
 	resume []*api.Resume
-	branch bool // it is the older part of another line, whose later attempts have told of less progress
+	branch bool // it is the older part of another line, whose later attempts may have made less progress
 	found  bool
 	extent Extent
 }
@@ -93,7 +100,7 @@ func (l *line) branches() (lines []*line) {
 	var told float64
 	var caches []*api.Node // which only the newest attempt in each region names
 	for i, r := range l.resume {
-		if caches = slices.Concat(r.GetCaches(), caches); i > 0 && r.GetSavedS() > told {
+		if caches = slices.Concat(r.GetCaches(), caches); i > 0 && (r.GetSavedS() > told || r.GetRanOn()) {
 			first := proto.CloneOf(r)
 			first.Caches, first.Oldest = caches, l.resume[0].GetOldest()
 			lines = append(lines, &line{id: l.id, resume: append([]*api.Resume{first}, l.resume[i+1:]...), branch: true})
@@ -106,6 +113,8 @@ func (l *line) branches() (lines []*line) {
 // Load unpacks the furthest whole checkpoint of the attempts in resume, which has the likeliest first, into dir,
 // which it empties first. With ErrNone it leaves dir empty. With ErrOutOfReach the job must not start here.
 func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
+	c.loading.Store(id.Key(), true)
+	defer c.loading.Delete(id.Key())
 	lines := linesOf(id, resume)
 	load := func(l *line) (*Loaded, error) {
 		loaded, err := c.newLoader(capability, l).load(ctx, dir)
@@ -138,6 +147,12 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 		}
 	}
 	return nil, cmp.Or(errors.Join(ctx.Err(), empty(dir)), ErrNone)
+}
+
+// Loads reports whether a Load is under way for an attempt.
+func (c *Client) Loads(id *api.AttemptID) bool {
+	_, loads := c.loading.Load(id.Key())
+	return loads
 }
 
 // furthest returns the first of equals, or nil if no line has a save.

@@ -78,3 +78,15 @@ func TestARacersSaveAndItsRivalsHideEachOtherOnlyByTheirSteps(t *testing.T) {
 	r.saveNoted(attempt(0, 3).Forked(), aStepMore)
 	r.expectNote(aStepMore, own, fork)
 }
+
+func TestAnAttemptThatRanOnCountsByWhatItSaved(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	const sound, starved = `{"ran_ns":80,"cpu_ns":78}`, `{"ran_ns":100,"cpu_ns":20}`
+	for i, notes := range [][2]string{{ran(100), ran(10)}, {ran(10), ran(100)}, {starved, sound}, {sound, starved}} {
+		first := uint32(2*i + 1)
+		r.saveNoted(attempt(0, first), notes[0])
+		r.saveNoted(attempt(0, first+1), notes[1])
+		r.expectNote([]string{ran(100), sound}[i/2], &api.Resume{Attempt: first + 1, Serial: 1, SavedS: 10, Caches: r.all()}, &api.Resume{Attempt: first, RanOn: true})
+	}
+}

@@ -23,10 +23,17 @@ func (a *Attempt) finish(done saves.Finished) {
 	}
 	done.Printed, done.Ran = [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, a.progress.Ran
 	a.progress.Done = append(a.progress.Done, done)
-	a.progress.SetState(nil)
+	a.setState(nil)
 	a.span.Finish(done.End)
 	a.fitPart(done.Outputs)
 }
+
+func (a *Attempt) setState(state []outputs.File) {
+	a.progress.SetState(state)
+	a.progress.CountCPU(a.usedCPU())
+}
+
+func (a *Attempt) usedCPU() time.Duration { return api.Duration(a.meter.Usage().GetCpuS()) }
 
 // A restartPoint is the last moment from which the program could start again.
 type restartPoint struct {
@@ -43,13 +50,13 @@ func (a *Attempt) markRestartPoint() {
 func (a *Attempt) fallBack() {
 	a.stdout.Rewind(a.restartPoint.stdout)
 	a.stderr.Rewind(a.restartPoint.stderr)
-	a.progress.Ran = a.restartPoint.ran
+	a.progress.Ran, a.progress.CountedCPU = a.restartPoint.ran, a.usedCPU()
 }
 
 // advance takes a program's new state, and saves it. exited says that the program has left it as it ended.
 func (a *Attempt) advance(state []outputs.File, position time.Duration, exited bool) {
 	a.progress.Position, a.progress.Exited = position, exited
-	a.progress.SetState(state)
+	a.setState(state)
 	a.markRestartPoint()
 	a.save()
 }

@@ -127,7 +127,7 @@ func (w *watch) steer(ctx context.Context) (err error) {
 		steer.Signal = syscall.SIGTERM
 	case pace.SaveAndGoOn:
 		w.live.forget()
-		steer.Signal = w.signal
+		steer.Signal, w.nextMeasure = w.signal, time.Time{} // the save notes its processor time
 	}
 	if order.Send {
 		w.a.stopped = w.a.inputs.StopAt(steer.Until) || w.a.stopped

@@ -137,6 +137,9 @@ func (l *loop) ask(ctx context.Context) {
 	for _, s := range l.slots {
 		s.describe(req)
 	}
+	for _, held := range req.GetHeld() {
+		held.LoadsSave = l.checkpoints.Loads(held.GetId())
+	}
 	for _, q := range l.peeks {
 		answer := &api.Peeked{Serial: q.GetSerial(), Stdout: &api.LogPiece{Next: q.GetStdoutFrom()}, Stderr: &api.LogPiece{Next: q.GetStderrFrom()}}
 		if s := l.slots[keyOf(q.GetId())]; s != nil {

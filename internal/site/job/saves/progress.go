@@ -14,6 +14,10 @@ type Progress struct {
 	State    []outputs.File
 	Ran      time.Duration // the programs' time, over all attempts
 	Position time.Duration // of this progress; see package pace
+	// CPU is the processor time in the State, or Unknown if an earlier release saved some of it.
+	CPU time.Duration
+	// CountedCPU is what the attempt had used when the work since that began.
+	CountedCPU time.Duration
 	// Exited is set if the program left State as it ended, so that the logs match it. One that saves as it runs prints on meanwhile.
 	Exited bool
 	// Resumed is set once the program has started from a state that the logs may not match.
@@ -131,4 +135,14 @@ func (p *Progress) SkippedRanges() []*api.Skipped {
 		}
 	}
 	return list
+}
+
+// CountCPU takes all the processor time that the attempt has used, once SetState has been called.
+func (p *Progress) CountCPU(used time.Duration) {
+	if len(p.State) == 0 {
+		p.CPU = 0
+	} else if p.CPU != Unknown {
+		p.CPU += max(used-p.CountedCPU, 0)
+	}
+	p.CountedCPU = max(p.CountedCPU, used)
 }

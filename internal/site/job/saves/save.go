@@ -44,6 +44,7 @@ type note struct {
 	Version  int           `json:"version"`
 	Count    int           `json:"steps"` // of finished runs
 	Ran      time.Duration `json:"ran_ns"`
+	CPU      time.Duration `json:"cpu_ns"`
 	First    int           `json:"first,omitempty"`
 	Runs     []Finished    `json:"runs,omitempty"`
 	State    []shaped      `json:"state,omitempty"`
@@ -72,7 +73,7 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 		}
 	}
 	list = slices.Concat(list, outputs.Sources("state/", s.State), s.Logs)
-	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced, Site: s.Site}
+	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, CPU: s.CPU, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced, Site: s.Site}
 	for _, f := range s.State {
 		if f.Shape != nil {
 			n.State = append(n.State, shaped{[]byte(f.Name), *f.Shape})
@@ -86,14 +87,14 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 }
 
 func readNote(text []byte) (*Save, error) {
-	var n note
+	n := note{CPU: Unknown}
 	if err := json.Unmarshal(text, &n); err != nil {
 		return nil, fmt.Errorf("read the checkpoint's note: %w", err)
 	}
 	if n.Version < 1 || n.Version > noteVersion {
 		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, noteVersion)
 	}
-	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
+	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, CPU: n.CPU, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
 	for len(s.Done) < n.Count {
 		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
 	}
@@ -103,7 +104,7 @@ func readNote(text []byte) (*Save, error) {
 	return s, nil
 }
 
-// Unknown stands for how much a run had printed, in a save that does not say.
+// Unknown stands for a figure that a save does not give.
 const Unknown = -1
 
 // Read interprets a checkpoint or a part that has been unpacked in dir.

@@ -1,0 +1,90 @@
+package dispatch
+
+import (
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
+)
+
+// Behind a cut a job may get far ahead of the attempt that was started on this side. Once the leader hears of that,
+// it stops this one, and the next goes on from the furthest save.
+
+// mostOvertaken is how often that may happen to a piece, since those saves may be lost.
+const mostOvertaken = 3
+
+// overtake takes a pilot's word of an attempt that is over.
+func (r *reconciler) overtake(incarnation uint64, id *api.AttemptID, got *api.Usage) {
+	if got.GetSavedS() == 0 {
+		return
+	}
+	j := r.job(attemptID(id).JobID)
+	if j == nil {
+		return
+	}
+	runs := j.Piece(id.GetPiece(), allSteps).Earlier
+	at := slices.IndexFunc(runs, func(run *queue.Run) bool {
+		return run.GetAttempt().GetId().Key() == id.Key() && run.GetIncarnation() == incarnation
+	})
+	if at < 0 || runs[at].Live() || r.dir.Refuses(&api.Claims{Id: runs[at].GetToken()}) {
+		return
+	}
+	news := runs[at].LeftNothing() || got.GetSavedS() > runs[at].GetAttempt().GetUsage().GetSavedS()
+	beaten := slices.ContainsFunc(runs[at:], func(run *queue.Run) bool { return run.Racer() && run.GetAttempt().GetUsage().GetSaves() > 0 })
+	if !news || beaten || runs[at].Racer() || len(slices.DeleteFunc(slices.Clone(runs), func(run *queue.Run) bool { return !overtaken(run) })) >= mostOvertaken {
+		return
+	}
+	for i, run := range runs {
+		switch a := r.attemptOf(run); {
+		case a == nil || run.Racer():
+		case i < at && runs[at].Handout() && a.usage == nil && j.History.GetSavedS()+r.now-a.bound+r.lease() < got.GetSavedS(): // its binding does not name those saves
+			r.stopOvertaken(a)
+		case got.GetSavedS() > a.ledBy.GetSavedS():
+			a.ledBy = got
+			r.judgeLead(a)
+		}
+	}
+}
+
+// judgeLead stops a if it is well behind a.ledBy. That is known only once it has found its save.
+func (r *reconciler) judgeLead(a *attempt) {
+	own, other := a.usage, a.ledBy
+	worked := max(own.GetSavedS(), own.GetWallS()-own.GetStalledS())
+	if other == nil || a.loadsSave || own.GetSavedS() == 0 && worked < r.lease()/4 {
+		return
+	}
+	lead, steps := other.GetSavedS()-worked, int(min(other.GetNextStep(), a.end))-int(max(own.GetNextStep(), a.id.Piece))
+	if steps != 0 { // which say more than the times of two machines
+		lead = float64(steps-1) * other.GetSavedS() / float64(max(other.GetNextStep(), a.id.Piece+1)-a.id.Piece)
+		if steps > 0 && a.task.Checkpoints {
+			lead = max(lead, other.GetSavedS()-worked)
+		}
+	}
+	if a.ledBy = nil; lead > r.lease() {
+		r.stopOvertaken(a)
+	}
+}
+
+func (r *reconciler) stopOvertaken(a *attempt) {
+	if a.phase != api.Held_PHASE_UPLOADING && !a.parked {
+		r.abort(a, api.Cause_CAUSE_OUTRUN, "an attempt that was cut off had saved more")
+	}
+}
+
+func overtaken(run *queue.Run) bool {
+	return !run.Racer() && !run.GetAttempt().GetOutlived() && retry.CauseOf(run.GetAttempt()) == api.Cause_CAUSE_OUTRUN
+}
+
+// overtakers returns the region whose saves the last of a piece's attempts was most likely stopped for, if it was.
+func overtakers(runs []*queue.Run) string {
+	if len(runs) == 0 || !overtaken(runs[len(runs)-1]) {
+		return ""
+	}
+	for _, run := range slices.Backward(runs) {
+		if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_LOST {
+			return a.GetRegion()
+		}
+	}
+	return ""
+}

@@ -1,0 +1,37 @@
+package dispatch_test
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestAnAttemptGivesWayToTheOneThatItReplacedIfThatRanOnFarAhead(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, other *api.Usage
+		stopped    bool
+	}{
+		"hours ahead":                  {&api.Usage{SavedS: 600}, &api.Usage{SavedS: 7200}, true},
+		"seconds ahead":                {&api.Usage{SavedS: 600}, &api.Usage{SavedS: 610}, false},
+		"steps ahead, in less time":    {&api.Usage{SavedS: 7200, NextStep: 2}, &api.Usage{SavedS: 6000, NextStep: 6}, true},
+		"steps behind, in longer time": {&api.Usage{SavedS: 600, NextStep: 6}, &api.Usage{SavedS: 7200, NextStep: 2}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := start(t, &api.Settings{LeaseS: 600})
+			task, p := g.submit(1), g.pilot("p")
+			first := p.take()
+			p.until("the first is given up", &api.SyncRequest{Reports: []*api.Report{{Id: first.GetId(), Outcome: api.Outcome_OUTCOME_RECLAIMED}}},
+				func(r *api.SyncResponse) bool { return len(r.GetSettled()) > 0 })
+			second := p.take()
+			both := &api.SyncRequest{Reports: []*api.Report{{Id: first.GetId(), Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: c.other}}, Held: []*api.Held{{Id: second.GetId(), Usage: c.own}}}
+			asked := p.seq
+			p.until("both are heard of", both, func(r *api.SyncResponse) bool { return r.GetSeq() > asked })
+			if c.stopped {
+				g.eventually("the second is stopped", func() bool { return g.job(task).Earlier[1].GetAttempt().GetCause() == api.Cause_CAUSE_OUTRUN })
+				return
+			}
+			p.succeed(second, "a", "b")
+			g.expectCommitted(task, 2)
+		})
+	}
+}
