@@ -1074,6 +1074,9 @@ type Claims struct {
 	OnlyUser      string                 `protobuf:"bytes,30,opt,name=only_user,json=onlyUser,proto3" json:"only_user,omitempty"` // of a site's token and its sessions: its pilots get no other user's jobs
 	IssuedAt      *Mark                  `protobuf:"bytes,31,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	EndsMs        int64                  `protobuf:"varint,41,opt,name=ends_ms,json=endsMs,proto3" json:"ends_ms,omitempty"`                  // of a session: when its site's token expires, which no renewal moves; 0 is never
+	KeyId         uint32                 `protobuf:"varint,380,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`                    // of a session: the key of its site's token, with whose retirement it ends; no renewal moves it
+	Tenure        uint32                 `protobuf:"varint,381,opt,name=tenure,proto3" json:"tenure,omitempty"`                               // of a login and its capabilities: how often an admin had taken the name from an account
+	Admissions    []*Admission           `protobuf:"bytes,382,rep,name=admissions,proto3" json:"admissions,omitempty"`                        // of a capability: it ends with any of these
 	Attempt       *AttemptID             `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`                                // data capability: may read this job's checkpoints and write this attempt's
 	FileDigest    []byte                 `protobuf:"bytes,9,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`        // data capability: may read the file with this File.Digest
 	WriteObject   string                 `protobuf:"bytes,10,opt,name=write_object,json=writeObject,proto3" json:"write_object,omitempty"`    // store capability: may create this object
@@ -1197,6 +1200,27 @@ func (x *Claims) GetEndsMs() int64 {
 	return 0
 }
 
+func (x *Claims) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Claims) GetTenure() uint32 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+func (x *Claims) GetAdmissions() []*Admission {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
 func (x *Claims) GetAttempt() *AttemptID {
 	if x != nil {
 		return x.Attempt
@@ -1281,6 +1305,59 @@ func (x *Claims) GetReadsSaves() uint64 {
 	return 0
 }
 
+// An Admission is a user's right to read another's dataset. It ends once all its shares have been withdrawn.
+type Admission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shares        []uint64               `protobuf:"fixed64,1,rep,packed,name=shares,proto3" json:"shares,omitempty"` // a ShareID for each of the user's groups that may read it
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`           // of a directory from before that was checked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Admission) Reset() {
+	*x = Admission{}
+	mi := &file_api_common_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Admission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Admission) ProtoMessage() {}
+
+func (x *Admission) ProtoReflect() protoreflect.Message {
+	mi := &file_api_common_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Admission.ProtoReflect.Descriptor instead.
+func (*Admission) Descriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Admission) GetShares() []uint64 {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *Admission) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Mark is a committed point in the matchmakers' history.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1371,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_api_common_proto_msgTypes[10]
+	mi := &file_api_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1383,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[10]
+	mi := &file_api_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1396,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{10}
+	return file_api_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetGroup() uint64 {
@@ -1362,7 +1439,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_common_proto_msgTypes[11]
+	mi := &file_api_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1451,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[11]
+	mi := &file_api_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1464,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{11}
+	return file_api_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *History) GetNewest() *Mark {
@@ -1422,7 +1499,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_api_common_proto_msgTypes[12]
+	mi := &file_api_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1511,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[12]
+	mi := &file_api_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1524,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{12}
+	return file_api_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Selection) GetTree() string {
@@ -1565,7 +1642,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x0ecuts_stretches\x18\x99\x01 \x01(\bR\rcutsStretches\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x06\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1578,7 +1655,12 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06holder\x18\x0e \x01(\x0e2\x16.tess.v1.Claims.HolderR\x06holder\x12\x1b\n" +
 	"\tonly_user\x18\x1e \x01(\tR\bonlyUser\x12*\n" +
 	"\tissued_at\x18\x1f \x01(\v2\r.tess.v1.MarkR\bissuedAt\x12\x17\n" +
-	"\aends_ms\x18) \x01(\x03R\x06endsMs\x12,\n" +
+	"\aends_ms\x18) \x01(\x03R\x06endsMs\x12\x16\n" +
+	"\x06key_id\x18\xfc\x02 \x01(\rR\x05keyId\x12\x17\n" +
+	"\x06tenure\x18\xfd\x02 \x01(\rR\x06tenure\x123\n" +
+	"\n" +
+	"admissions\x18\xfe\x02 \x03(\v2\x12.tess.v1.AdmissionR\n" +
+	"admissions\x12,\n" +
 	"\aattempt\x18\b \x01(\v2\x12.tess.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vfile_digest\x18\t \x01(\fR\n" +
 	"fileDigest\x12!\n" +
@@ -1600,7 +1682,10 @@ const file_api_common_proto_rawDesc = "" +
 	"\x12HOLDER_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHOLDER_PERSON\x10\x01\x12\x10\n" +
 	"\fHOLDER_LOGIN\x10\x02\x12\x10\n" +
-	"\fHOLDER_ROBOT\x10\x03\"X\n" +
+	"\fHOLDER_ROBOT\x10\x03\"9\n" +
+	"\tAdmission\x12\x16\n" +
+	"\x06shares\x18\x01 \x03(\x06R\x06shares\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"X\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1653,7 +1738,7 @@ func file_api_common_proto_rawDescGZIP() []byte {
 }
 
 var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_common_proto_goTypes = []any{
 	(StreamAs)(0),      // 0: tess.v1.StreamAs
 	(Role)(0),          // 1: tess.v1.Role
@@ -1668,30 +1753,32 @@ var file_api_common_proto_goTypes = []any{
 	(*Stored)(nil),     // 10: tess.v1.Stored
 	(*Program)(nil),    // 11: tess.v1.Program
 	(*Claims)(nil),     // 12: tess.v1.Claims
-	(*Mark)(nil),       // 13: tess.v1.Mark
-	(*History)(nil),    // 14: tess.v1.History
-	(*Selection)(nil),  // 15: tess.v1.Selection
-	nil,                // 16: tess.v1.File.StampsEntry
-	nil,                // 17: tess.v1.Program.EnvEntry
+	(*Admission)(nil),  // 13: tess.v1.Admission
+	(*Mark)(nil),       // 14: tess.v1.Mark
+	(*History)(nil),    // 15: tess.v1.History
+	(*Selection)(nil),  // 16: tess.v1.Selection
+	nil,                // 17: tess.v1.File.StampsEntry
+	nil,                // 18: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
 	3,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	16, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	17, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
 	6,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
 	7,  // 3: tess.v1.Input.packs:type_name -> tess.v1.Input
 	9,  // 4: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	17, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	18, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
 	0,  // 6: tess.v1.Program.stream_as:type_name -> tess.v1.StreamAs
 	1,  // 7: tess.v1.Claims.role:type_name -> tess.v1.Role
 	2,  // 8: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
-	13, // 9: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
-	5,  // 10: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	13, // 11: tess.v1.History.newest:type_name -> tess.v1.Mark
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 9: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
+	13, // 10: tess.v1.Claims.admissions:type_name -> tess.v1.Admission
+	5,  // 11: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	14, // 12: tess.v1.History.newest:type_name -> tess.v1.Mark
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1706,7 +1793,7 @@ func file_api_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

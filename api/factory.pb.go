@@ -212,6 +212,7 @@ type OfferResponse struct {
 	LongestS      float64          `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"`                                                                              // the longest job that any of its pilots would have taken when it joined; 0 if none has an end
 	MayStart      *uint32          `protobuf:"varint,7,opt,name=may_start,json=mayStart,proto3,oneof" json:"may_start,omitempty"`                                                                         // set if its site shares a budget: the most that it may ask for before its next offer
 	SentBytes     map[string]int64 `protobuf:"bytes,49,rep,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by the machines of those pilots that say, since each started
+	Matchmakers   []string         `protobuf:"bytes,50,rep,name=matchmakers,proto3" json:"matchmakers,omitempty"`                                                                                         // their addresses, which may have changed since the site's token was issued
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +303,13 @@ func (x *OfferResponse) GetSentBytes() map[string]int64 {
 	return nil
 }
 
+func (x *OfferResponse) GetMatchmakers() []string {
+	if x != nil {
+		return x.Matchmakers
+	}
+	return nil
+}
+
 var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
@@ -322,7 +330,7 @@ const file_api_factory_proto_rawDesc = "" +
 	"\x06coming\x18\x03 \x01(\rR\x06coming\x12\x1c\n" +
 	"\tstartable\x18\x04 \x01(\rR\tstartable\x12\x1d\n" +
 	"\n" +
-	"pilot_hour\x18\x05 \x01(\x01R\tpilotHour\"\xf6\x02\n" +
+	"pilot_hour\x18\x05 \x01(\x01R\tpilotHour\"\x98\x03\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x1c\n" +
 	"\tconnected\x18\x02 \x03(\tR\tconnected\x12\x12\n" +
@@ -334,7 +342,8 @@ const file_api_factory_proto_rawDesc = "" +
 	"\tlongest_s\x18\x06 \x01(\x01R\blongestS\x12 \n" +
 	"\tmay_start\x18\a \x01(\rH\x00R\bmayStart\x88\x01\x01\x12D\n" +
 	"\n" +
-	"sent_bytes\x181 \x03(\v2%.tess.v1.OfferResponse.SentBytesEntryR\tsentBytes\x1a<\n" +
+	"sent_bytes\x181 \x03(\v2%.tess.v1.OfferResponse.SentBytesEntryR\tsentBytes\x12 \n" +
+	"\vmatchmakers\x182 \x03(\tR\vmatchmakers\x1a<\n" +
 	"\x0eSentBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\f\n" +
