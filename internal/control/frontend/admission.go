@@ -49,6 +49,8 @@ const (
 
 	largeAtOnce = 2        // requests that need more memory than their size shows
 	maxQuery    = 16 << 10 // of a request that need not pass admission control
+	// A few actions at a time may be so long, which is enough for the most jobs that one may name.
+	maxAction, longActions = 2 << 20, 16
 )
 
 type admission struct {
@@ -57,6 +59,7 @@ type admission struct {
 	large    *semaphore.Weighted
 	listing  *semaphore.Weighted // as large, for long listings, which go at an archive's pace
 	browsing *semaphore.Weighted
+	acting   *semaphore.Weighted
 
 	mu      sync.Mutex
 	bodies  int64
@@ -84,7 +87,7 @@ func newApplicant(name string) *applicant {
 func newAdmission() *admission {
 	return &admission{
 		work: semaphore.NewWeighted(workBudget), huge: semaphore.NewWeighted(1), large: semaphore.NewWeighted(largeAtOnce), listing: semaphore.NewWeighted(largeAtOnce),
-		browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), reading: map[*body]bool{}, users: map[string]*applicant{},
+		acting: semaphore.NewWeighted(longActions), browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), reading: map[*body]bool{}, users: map[string]*applicant{},
 	}
 }
 
@@ -111,11 +114,16 @@ func (g *admission) serve(h http.Handler, w http.ResponseWriter, r *http.Request
 		api.DatasetsAddDatasetProcedure, api.DatasetsListArchiveProcedure:
 		return g.pass(h, w, r, from)
 	}
-	start, err := io.ReadAll(io.LimitReader(from, maxQuery))
+	free := maxQuery
+	if r.URL.Path == api.TasksControlProcedure && (r.ContentLength < 0 || r.ContentLength >= maxQuery) && g.acting.TryAcquire(1) {
+		defer g.acting.Release(1)
+		free = maxAction
+	}
+	start, err := io.ReadAll(io.LimitReader(from, int64(free)))
 	if err != nil {
 		return err
 	}
-	if len(start) == maxQuery {
+	if len(start) == free {
 		return g.pass(h, w, r, io.MultiReader(bytes.NewReader(start), from))
 	}
 	r.Body = io.NopCloser(bytes.NewReader(start))

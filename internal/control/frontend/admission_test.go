@@ -59,6 +59,10 @@ func TestAFloodIsBoundedLeavesNoBodyUnreadAndLetsOthersPass(t *testing.T) {
 		if err := send("other", func(http.ResponseWriter, *http.Request) {}); err != nil {
 			t.Errorf("another user: %v", err)
 		}
+		cancel := httptest.NewRequestWithContext(auth.WithCaller(t.Context(), &api.Claims{Name: "flood"}), http.MethodPost, api.TasksControlProcedure, strings.NewReader(text))
+		if err := g.serve(http.NotFoundHandler(), httptest.NewRecorder(), cancel); err != nil {
+			t.Errorf("a cancel of many jobs: %v", err)
+		}
 		close(release)
 		synctest.Wait()
 		if g.bodies != 0 || len(g.users) != 0 {

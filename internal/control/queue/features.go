@@ -30,8 +30,8 @@ func (q *Queue) Needed() uint32 {
 func (c *Command) past07() bool {
 	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetAdopt().GetBegun() }) ||
 		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return a.GetRemoved() > 0 || a.GetFound() > 0 }) ||
-		c.GetControl().GetWary() ||
 		c.GetSubmit().GetInfo().GetCountsRanges() || c.GetSubmit().GetInfo().GetTakesRangeSeeds() ||
+		c.GetControl().GetWary() || c.GetSubmit().GetInfo().GetSparse() ||
 		c.GetVersion() == formatPast07
 }
 

@@ -217,6 +217,9 @@ func (q *Queue) reopen(r pebble.Reader, id uint64) error {
 	}
 	t := q.admit(id, v.Info, v.Progress)
 	err = record.Scan(r, statesKey(id), statesKey(id).End(), func(key record.Key, states []byte) (bool, error) {
+		if t.sparse {
+			t.addPage(key.LastU32())
+		}
 		for i, st := range states {
 			t.states.set(key.LastU32()*statePage+uint32(i), state(st))
 		}
@@ -225,7 +228,6 @@ func (q *Queue) reopen(r pebble.Reader, id uint64) error {
 	if err != nil {
 		return err
 	}
-	t.dropAbsent()
 	t.live = map[uint32]liveJob{}
 	return v.each(0, 1<<running, func(job uint32) (bool, error) {
 		h, err := v.history(job, t.states.of(job))

@@ -2484,6 +2484,7 @@ type Info struct {
 	Friends         []string               `protobuf:"bytes,304,rep,name=friends,proto3" json:"friends,omitempty"`
 	CountsRanges    bool                   `protobuf:"varint,570,opt,name=counts_ranges,json=countsRanges,proto3" json:"counts_ranges,omitempty"`            // against may_skip, each range that is left out of a file counts, unless all are
 	TakesRangeSeeds bool                   `protobuf:"varint,571,opt,name=takes_range_seeds,json=takesRangeSeeds,proto3" json:"takes_range_seeds,omitempty"` // its seeds come from Counters.range_seeds
+	Sparse          bool                   `protobuf:"varint,360,opt,name=sparse,proto3" json:"sparse,omitempty"`                                            // of a retry: a page of states that is not stored has no jobs
 	StartFailure    string                 `protobuf:"bytes,305,opt,name=start_failure,json=startFailure,proto3" json:"start_failure,omitempty"`             // why its jobs failed without starting
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2830,6 +2831,13 @@ func (x *Info) GetCountsRanges() bool {
 func (x *Info) GetTakesRangeSeeds() bool {
 	if x != nil {
 		return x.TakesRangeSeeds
+	}
+	return false
+}
+
+func (x *Info) GetSparse() bool {
+	if x != nil {
+		return x.Sparse
 	}
 	return false
 }
@@ -5425,7 +5433,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\v\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xff\v\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -5477,7 +5485,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04with\x18\xaf\x02 \x03(\v2\x15.tess.queue.v1.CommonR\x04with\x12\x19\n" +
 	"\afriends\x18\xb0\x02 \x03(\tR\afriends\x12$\n" +
 	"\rcounts_ranges\x18\xba\x04 \x01(\bR\fcountsRanges\x12+\n" +
-	"\x11takes_range_seeds\x18\xbb\x04 \x01(\bR\x0ftakesRangeSeeds\x12$\n" +
+	"\x11takes_range_seeds\x18\xbb\x04 \x01(\bR\x0ftakesRangeSeeds\x12\x17\n" +
+	"\x06sparse\x18\xe8\x02 \x01(\bR\x06sparse\x12$\n" +
 	"\rstart_failure\x18\xb1\x02 \x01(\tR\fstartFailure\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

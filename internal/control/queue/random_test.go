@@ -137,7 +137,7 @@ func (w *world) retry(t *rapid.T) {
 	if rapid.Bool().Draw(t, "overtaken by events") {
 		w.dispatch(t)
 	}
-	seal.Absent = absent
+	seal.Absent, info.Sparse = absent, len(absent) > 0 && rapid.Bool().Draw(t, "sparse")
 	if info.GetTotal() == 0 {
 		return
 	}

@@ -14,7 +14,8 @@ type stateRun struct {
 	states []state
 }
 
-var absentPage = slices.Repeat([]state{state(absent)}, statePage)
+// absentPage stands for a page that a sparse task has not stored.
+var absentPage = slices.Repeat([]byte{byte(absent)}, statePage)
 
 func (r stateRun) end() uint32 { return r.first + uint32(len(r.states)) }
 
@@ -49,25 +50,31 @@ func (s jobStates) all() iter.Seq2[uint32, state] {
 	}
 }
 
-// compact returns the states without the pages whose jobs are all absent.
-func (s jobStates) compact() (kept jobStates) {
-	for _, run := range s {
-		for page := range slices.Chunk(run.states, statePage) {
-			if slices.ContainsFunc(page, func(st state) bool { return st != state(absent) }) {
-				if len(kept) == 0 || kept[len(kept)-1].end() != run.first {
-					kept = append(kept, stateRun{first: run.first})
-				}
-				kept[len(kept)-1].states = append(kept[len(kept)-1].states, page...)
-			}
-			run.first += statePage
-		}
+// addPage gives a sparse task a page of zeros, after those that it has.
+func (t *task) addPage(page uint32) {
+	first := page * statePage
+	if len(t.states) == 0 || t.states[len(t.states)-1].end() != first {
+		t.states = append(t.states, stateRun{first: first})
 	}
-	return kept
+	last := &t.states[len(t.states)-1]
+	last.states = append(last.states, make([]state, min(statePage, t.Jobs-first))...)
 }
 
-// dropAbsent frees the memory of the job numbers that a retry does not use.
-func (t *task) dropAbsent() {
-	if t.progress.GetRetryOf() != 0 {
-		t.states = t.states.compact()
+// markAbsent takes the numbers that a retry does not use.
+func (t *task) markAbsent(unused Bits) {
+	for job := uint32(0); t.sparse && job < t.Jobs; job++ {
+		if !unused.has(job) {
+			t.addPage(job / statePage)
+			t.markDirty(job)
+			job |= statePage - 1
+		}
+	}
+	for job := range t.states.all() {
+		if int(job/8) >= len(unused) {
+			return
+		} else if unused.has(job) {
+			t.states.set(job, state(absent))
+			t.markDirty(job)
+		}
 	}
 }

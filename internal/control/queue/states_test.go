@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"maps"
 	"strings"
 	"testing"
 
@@ -14,11 +15,13 @@ func TestARetryTakesMemoryForItsOwnJobs(t *testing.T) {
 	m.do(&Command{Kind: &Command_Control{&Control{Action: Control_ACTION_CANCEL, Task: original}}})
 	info, absent, wanted := newInfo("ada", span), Bits{}, map[uint32]bool{statePage - 1: true, statePage: true, 50 * statePage: true, span - 1: true}
 	for job := range uint32(span) {
-		if !wanted[job] {
+		if job/statePage == 70 { // a page of zeros, which is stored empty
+			wanted[job] = true
+		} else if !wanted[job] {
 			absent.Add(job)
 		}
 	}
-	info.RetryOf, info.Total, info.RerunsCancelled = original, 4, 4
+	info.RetryOf, info.Total, info.RerunsCancelled, info.Sparse = original, uint32(len(wanted)), uint32(len(wanted)), true
 	retry := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{Absent: absent}, MaxQueued: span}))
 	m.check(retry.Err)
 	for range 2 {
@@ -26,8 +29,8 @@ func TestARetryTakesMemoryForItsOwnJobs(t *testing.T) {
 		for range m.q.open[retry.ID].states.all() {
 			held++
 		}
-		if held > 4*statePage {
-			t.Errorf("a retry of 4 jobs holds %d states", held)
+		if held > 5*statePage {
+			t.Errorf("a retry with jobs in 5 pages holds %d states", held)
 		}
 		v, err := Read(m.db, retry.ID)
 		m.check(err)
@@ -36,6 +39,11 @@ func TestARetryTakesMemoryForItsOwnJobs(t *testing.T) {
 			if _, at := m.q.find(retry.ID, job); err != nil || (at == waiting) != wanted[job] || (state == Queued) != wanted[job] {
 				t.Fatalf("job %d is %q on disk, and %v in memory: %v", job, state, at, err)
 			}
+		}
+		found := map[uint32]bool{}
+		m.check(Chain{v}.Each(0, Queued, func(_ *View, job uint32) (bool, error) { found[job] = true; return true, nil }))
+		if !maps.Equal(found, wanted) {
+			t.Fatalf("its jobs are listed as %v", found)
 		}
 		m.restart()
 	}

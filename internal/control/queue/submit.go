@@ -231,13 +231,7 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 
 // arrange puts the jobs of a task that has just been admitted in their first phases.
 func (s *step) arrange(t *task, seal *Seal) {
-	for job := range min(uint32(len(seal.GetAbsent()))*8, t.Jobs) {
-		if Bits(seal.GetAbsent()).has(job) {
-			t.states.set(job, state(absent))
-			t.markDirty(job)
-		}
-	}
-	t.dropAbsent()
+	t.markAbsent(seal.GetAbsent())
 	for job := range uint32(len(seal.GetBlocked())) * 8 {
 		if Bits(seal.GetBlocked()).has(job) {
 			s.move(t, job, blocked)

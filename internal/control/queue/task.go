@@ -29,7 +29,7 @@ const (
 	flags            = hasHistory | inPieces
 )
 
-// States are stored in pages of this many. A page that is missing, or short, is filled up with zeros.
+// States are stored in pages of this many. A page that is missing, or short, is filled up with zeros, but see Info.sparse.
 const statePage = 256
 
 func (s state) phase() phase { return phase(s &^ flags) }
@@ -46,6 +46,7 @@ type task struct {
 	uploads  []string // that it reads as datasets
 	awaiting uint32   // its part of Queue.awaiting
 	depth    Depth    // likewise
+	sparse   bool
 	tree     bool
 	hardTime bool
 	dirty    []uint32 // pages of states that the current command has changed
@@ -62,8 +63,11 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 			Checkpoints: spec.GetProgram().GetCheckpoint() != "", SaveEveryS: spec.GetProgram().GetSaveEveryS(), Priority: int(p.GetPriority()),
 			Preview: spec.GetProgram().GetPreview(),
 		},
-		owner: q.user(info.GetUser()), progress: p, states: jobStates{{states: make([]state, info.GetSpan())}},
+		owner: q.user(info.GetUser()), progress: p, sparse: info.GetSparse(),
 		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "" && !info.GetUnplanned(), hardTime: spec.GetHardTime(),
+	}
+	if !t.sparse {
+		t.states = jobStates{{states: make([]state, t.Jobs)}}
 	}
 	if groups := info.GetGroups(); len(groups) > 0 {
 		t.Group = groups[0]
@@ -185,11 +189,7 @@ func (s *step) save(t *task) {
 	var written []byte
 	for _, page := range t.dirty {
 		written = written[:0]
-		states := t.states.from(page * statePage)
-		if states == nil {
-			states = absentPage
-		}
-		for _, st := range states[:min(statePage, t.Jobs-page*statePage)] {
+		for _, st := range t.states.from(page * statePage)[:min(statePage, t.Jobs-page*statePage)] {
 			written = append(written, byte(st))
 		}
 		s.Set(statesKey(t.ID).U32(page), bytes.TrimRight(written, "\x00"))

@@ -97,6 +97,8 @@ func (v *View) state(job uint32) (st state, err error) {
 	if page := job / statePage; page != v.statesPage {
 		if v.states, err = record.Bytes(v.r, statesKey(v.ID).U32(page)); err != nil {
 			return 0, err
+		} else if v.states == nil && v.Info.GetSparse() {
+			v.states = absentPage
 		}
 		v.statesPage = page
 	}
@@ -126,9 +128,9 @@ func (v *View) seek(from uint32, set phases) (uint32, error) {
 	if i, found := set.search(v.states, from%statePage); found {
 		return min(from-from%statePage+i, span), nil
 	}
-	page, job := from/statePage+1, span
+	page, job, gapsMatch := from/statePage+1, span, set.has(0) && !v.Info.GetSparse()
 	err := record.Scan(v.r, statesKey(v.ID).U32(page), statesKey(v.ID).End(), func(key record.Key, states []byte) (bool, error) {
-		if key.LastU32() > page && set.has(0) {
+		if key.LastU32() > page && gapsMatch {
 			return false, nil
 		}
 		page = key.LastU32()
@@ -139,7 +141,7 @@ func (v *View) seek(from uint32, set phases) (uint32, error) {
 		page++
 		return !found, nil
 	})
-	if job == span && set.has(0) { // the first job of a page that was never written
+	if job == span && gapsMatch { // the first job of a page that was never written
 		job = page * statePage
 	}
 	return min(job, span), err

@@ -110,15 +110,14 @@ func (svc *Service) start(ctx context.Context, task uint64) error {
 	if err == nil && ready && t.info.GetUnplanned() {
 		t.maxQueued, t.maxQueuedPerUser, err = svc.Queue.RoomToStart(t.info.GetUser(), t.info.GetTotal(), svc.settings())
 	}
-	switch {
-	case ready && record.IsRefusal(err) && !errors.Is(err, record.ErrFull):
-		failure := &queue.Start{Task: task, Failure: err.Error(), FailsAll: !t.info.GetUnplanned() && t.info.GivesMore()}
-		_, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: failure}})
-		return err
-	case !ready || err != nil:
-		return err
+	failsAll := !t.info.GetUnplanned() && t.info.GivesMore()
+	if err == nil && ready {
+		err = svc.logStart(ctx, task, t)
 	}
-	return svc.logStart(ctx, task, t)
+	if ready && record.IsRefusal(err) && !errors.Is(err, record.ErrFull) {
+		_, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: &queue.Start{Task: task, Failure: err.Error(), FailsAll: failsAll}}})
+	}
+	return err
 }
 
 // resume fills the draft from a task that awaits others, and reports whether those are done.

@@ -147,6 +147,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		}
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
+		t.info.Sparse = len(t.seal.GetAbsent()) > 0 && svc.Known(queue.Mended)
 		// An older leader would run its jobs without GPUs or second inputs, and take a sample for all.
 		if (t.info.GetWantsGpus() || t.info.GetSampled() || t.info.GivesMore()) && !svc.Known(queue.Nights) {
 			return earlier, frontend.ErrUpgrading
