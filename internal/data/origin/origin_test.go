@@ -256,6 +256,17 @@ func TestAServerThatMisbehavesForAWhileOnlyDelaysReads(t *testing.T) {
 	}
 }
 
+func TestOneEmptyAnswerSetsNoReplicaAside(t *testing.T) {
+	t.Parallel()
+	var answered atomic.Bool
+	s := newSite(t, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet || answered.Swap(true) {
+			files.ServeHTTP(w, r)
+		}
+	})
+	s.check(s.outcome())
+}
+
 func TestOneBadReadingDoesNotGiveAFileItsHash(t *testing.T) {
 	t.Parallel()
 	for bad := range int64(2) {

@@ -33,6 +33,9 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 		return nil, t.trouble.note(fmt.Errorf("cannot read the archive: %w", err))
 	case size != file.GetSize():
 		_ = data.Close()
+		if !t.hasSize(ctx, file.GetPath(), offset, length, size) {
+			return nil, t.trouble.note(fmt.Errorf("cannot read the archive: it said once that %q has %d bytes", file.GetPath(), size))
+		}
 		t.forget(file)
 		return nil, t.trouble.setAside(file, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()), t.vouched(file))
 	}
@@ -46,6 +49,15 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 	}
 	t.preparing.answered(time.Since(began))
 	return readCloser{io.MultiReader(bytes.NewReader(first), data), data}, nil
+}
+
+// hasSize asks again, since a front end that restarts may give one wrong answer.
+func (t *trees) hasSize(ctx context.Context, name string, offset, length, size int64) bool {
+	data, again, err := t.archive.Read(ctx, name, offset, length)
+	if err == nil {
+		_ = data.Close() // none of it is wanted
+	}
+	return err == nil && again == size
 }
 
 // errOnlyListed is no fault of the archive's: one user's list may be what is wrong.

@@ -169,13 +169,13 @@ func (s *server) refusal(name string, resp *http.Response) error {
 
 var errForbidden = errors.New(`"403 Forbidden"`)
 
-func (s *server) head(ctx context.Context, name string) (_ Entry, contentType string, _ error) {
+func (s *server) head(ctx context.Context, name string, suspect bool) (_ Entry, contentType string, _ error) {
 	resp, err := s.ask(ctx, http.MethodHead, s.url(name), nil, "")
 	if err != nil {
 		return Entry{}, "", err
 	}
 	defer resp.Body.Close()
-	if err := s.checkNotPage(ctx, name, resp); err != nil {
+	if err := s.checkNotPage(ctx, name, resp, suspect); err != nil {
 		return Entry{}, "", err
 	}
 	contentType = resp.Header.Get("Content-Type")
@@ -207,7 +207,7 @@ func httpStamp(etag, modified string) uint64 {
 
 func (s *server) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
 	nothing := func() (io.ReadCloser, int64, error) {
-		file, _, err := s.head(ctx, name)
+		file, _, err := s.head(ctx, name, false)
 		return http.NoBody, file.Size, err
 	}
 	if length == 0 {
@@ -234,7 +234,7 @@ func (s *server) Read(ctx context.Context, name string, offset, length int64) (i
 	default:
 		err = s.refusal(name, resp)
 	}
-	if err = cmp.Or(s.checkNotPage(ctx, name, resp), err); err != nil {
+	if err = cmp.Or(s.checkNotPage(ctx, name, resp, resp.StatusCode == http.StatusOK && size != offset+length), err); err != nil {
 		_ = resp.Body.Close()
 		return nil, 0, err
 	}

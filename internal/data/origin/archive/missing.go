@@ -140,8 +140,10 @@ func (g *guarded) prove(ctx context.Context, name string, below bool) error {
 		lacked[i], err = g.lacks(ctx, v, name)
 		return err
 	})
-	if _, bucket := g.backend.(s3); err != nil || bucket { // which has neither folders nor mount points
-		return cmp.Or(err, missing(name))
+	if err != nil {
+		return err
+	} else if bucket, ok := g.backend.(s3); ok { // which has neither folders nor mount points
+		return cmp.Or(bucket.checkUnlisted(ctx, name), missing(name))
 	}
 	return missingFrom(name, slices.Min(append(lacked, name)))
 }

@@ -12,12 +12,12 @@ import (
 )
 
 // checkNotPage fails if an answer is a login or maintenance page in place of the file. Such a page is given for any
-// name, so an answer that could be one is compared with the answer for a name that no file has.
-func (s *server) checkNotPage(ctx context.Context, name string, resp *http.Response) error {
+// name, so an answer that could be one is compared with the answer for a name that no file has. suspect says that the caller expected another answer.
+func (s *server) checkNotPage(ctx context.Context, name string, resp *http.Response, suspect bool) error {
 	kind := mediaType(resp)
 	renamed := path.Base(resp.Request.URL.Path) != path.Base(s.url(name).Path)
 	textual := strings.HasPrefix(kind, "text/") || strings.HasSuffix(kind, "json") || strings.HasSuffix(kind, "xml")
-	if resp.StatusCode/100 != 2 || remote.IsXRootD(resp) || !renamed && !textual {
+	if resp.StatusCode/100 != 2 || remote.IsXRootD(resp) || !renamed && !textual && !suspect && resp.ContentLength != 0 {
 		return nil
 	}
 	page := fmt.Errorf("%s answers for %q with a page that is not that file, such as one for logging in", s.base.Host, name)

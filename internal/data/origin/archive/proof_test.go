@@ -151,6 +151,21 @@ func TestAnAbsentOrEmptyBucketIsNoProof(t *testing.T) {
 	}
 }
 
+func TestAnObjectThatIsListedIsNotMissing(t *testing.T) {
+	url := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if prefix := r.URL.Query().Get("prefix"); prefix == "" {
+			w.WriteHeader(http.StatusNotFound)
+		} else {
+			fmt.Fprint(w, "<ListBucketResult><Contents><Key>store/run2</Key></Contents></ListBucketResult>")
+		}
+	}))
+	for name, want := range map[string]error{"run": ErrMissing, "run2": ErrUnproven} {
+		if _, _, err := read(t, open(t, Config{Location: "s3+" + url + "/bucket/store"}), name, 0, 1); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", name, err, want)
+		}
+	}
+}
+
 func TestAnErrorAfterAListingFailsIt(t *testing.T) {
 	dir := t.TempDir()
 	put(t, dir+"/run/f", "x")
@@ -167,7 +182,7 @@ func TestAnErrorAfterAListingFailsIt(t *testing.T) {
 
 func TestAPageIsNotTakenForAFile(t *testing.T) {
 	dir := t.TempDir()
-	files := map[string]string{"f.root": "events", "notes.txt": "text", "plot.html": "<html>a plot</html>", "report": "<html>no extension</html>"}
+	files := map[string]string{"f.root": "events", "notes.txt": "text", "plot.html": "<html>a plot</html>", "report": "<html>no extension</html>", "empty.root": ""}
 	for name, data := range files {
 		put(t, dir+"/"+name, data)
 	}
@@ -185,7 +200,17 @@ func TestAPageIsNotTakenForAFile(t *testing.T) {
 			}
 		}
 	}
-	for how, front := range map[string]http.HandlerFunc{"to a page": redirect("login.html"), "to a text": redirect("down.txt"), "in place": page("down.html"), "as JSON": page("down.json")} {
+	stub := func(text string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/octet-stream")
+			w.Header().Set("Content-Length", fmt.Sprint(len(text)))
+			fmt.Fprint(w, text)
+		}
+	}
+	for how, front := range map[string]http.HandlerFunc{
+		"to a page": redirect("login.html"), "to a text": redirect("down.txt"), "in place": page("down.html"), "as JSON": page("down.json"),
+		"empty": stub(""), "of no type": stub("down"),
+	} {
 		a := open(t, Config{Location: serve(t, front)})
 		for name := range files {
 			_, listErr := list(t, a, name)

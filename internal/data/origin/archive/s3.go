@@ -50,7 +50,7 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 	folder, file, noFile := s.bucket.Prefix, Entry{}, missing(name)
 	if name != "." {
 		folder += name + "/"
-		file, _, noFile = s.head(ctx, name)
+		file, _, noFile = s.head(ctx, name, false)
 	}
 	// One name can be both a file and a folder. An empty object with others under it only stands for the folder.
 	if noFile == nil && file.Size > 0 {
@@ -85,7 +85,7 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 			}
 		}
 		more = page.IsTruncated
-		if more && page.NextContinuationToken == query.Get("continuation-token") {
+		if next := page.NextContinuationToken; more && (next == "" || next == query.Get("continuation-token")) {
 			return fmt.Errorf("%s cuts the listing of %q short and does not say how to go on", s.base.Host, name)
 		}
 		query.Set("continuation-token", page.NextContinuationToken)
@@ -121,6 +121,16 @@ func (s s3) entries(ctx context.Context, folder string) (map[string]bool, error)
 		}
 	}
 	return keys, err
+}
+
+// checkUnlisted fails if the bucket lists an object that it has not found. Keys are listed in order, so that would be the first.
+func (s s3) checkUnlisted(ctx context.Context, name string) error {
+	key := s.bucket.Prefix + name
+	page, err := s.page(ctx, name, url.Values{"list-type": {"2"}, "prefix": {key}, "max-keys": {"1"}})
+	if errors.Is(err, ErrMissing) || err == nil && len(page.Contents) > 0 && page.Contents[0].Key == key {
+		return unproven(name, "%s does not find it, and yet does not show that it is gone", s)
+	}
+	return err
 }
 
 func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Page, err error) {

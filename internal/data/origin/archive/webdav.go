@@ -120,7 +120,7 @@ func (d webDAV) Adler32(ctx context.Context, name string) (*uint32, error) {
 
 // plainFile asks about a file by HEAD. Some servers answer that for a folder too, but none gives a part of one.
 func (d webDAV) plainFile(ctx context.Context, name string, refused unlisted) (Entry, error) {
-	file, kind, err := d.head(ctx, name)
+	file, kind, err := d.head(ctx, name, refused.code/100 == 2)
 	closed := refused.code == http.StatusUnauthorized || refused.code == http.StatusForbidden
 	if err != nil || !closed && !refused.xrootd && !strings.HasPrefix(kind, "text/html") {
 		return file, err
