@@ -17,6 +17,7 @@ const filesPerCopy = 200
 // bring returns the lines that put a job's inputs in its directory, and a local path for each name that they take at its top.
 func (p *Plan) bring(job Job, inputs []string) (lines [][]string, arrivals map[string]string, err error) {
 	sources, arrivals := map[string]string{}, map[string]string{}
+	var private []string
 	for _, input := range inputs {
 		local := within(job.dir, input)
 		sent := sentName(p.dir, local)
@@ -26,6 +27,7 @@ func (p *Plan) bring(job Job, inputs []string) (lines [][]string, arrivals map[s
 				return nil, nil, err
 			}
 			p.Send[sentDir+sent], p.folders[sentDir+sent] = local, info.IsDir()
+			p.private[sent] = info.Mode().IsRegular() && info.Mode().Perm()&0o077 == 0
 		}
 		name := job.arrivesAs(input)
 		switch {
@@ -36,7 +38,9 @@ func (p *Plan) bring(job Job, inputs []string) (lines [][]string, arrivals map[s
 		case sources[name] != "":
 			return nil, nil, fmt.Errorf("%s and %s would both arrive as %s: rename one, or set preserve_relative_paths", sources[name], local, name)
 		}
-		sources[name] = local
+		if sources[name] = local; p.private[sent] { // sent files keep no mode, and the users of a key or a proxy insist on theirs
+			private = append(private, "./"+name)
+		}
 		switch last := len(lines) - 1; {
 		case p.folders[sentDir+sent] || name != path.Base(sent):
 			lines = append(lines, []string{"bring", sent, name})
@@ -53,6 +57,9 @@ func (p *Plan) bring(job Job, inputs []string) (lines [][]string, arrivals map[s
 		if sent, input := p.options.Sent[name], arrivals[name]; input != "" && !sameFile(sent, input) {
 			return nil, nil, fmt.Errorf("the input %s and --send %s would both arrive as %s: rename one", input, sent, name)
 		}
+	}
+	for names := range slices.Chunk(private, filesPerCopy) {
+		lines = append(lines, append([]string{"chmod", "go="}, names...))
 	}
 	return lines, arrivals, nil
 }

@@ -136,6 +136,7 @@ see() { echo "$2" >"../seen/$1"; }
 # No pipe is involved, so the job ends with its program, whatever that leaves running.
 run() {
 	_tess_in=$1 _tess_out=${2:+$_tess_top/files/$2} _tess_err=${3:+$_tess_top/files/$3} _tess_followers= _tess_status=0
+	_tess_signals='HUP INT QUIT TERM USR1 USR2'
 	shift 3
 	each_file see
 	exec 3>&1 4>&2 6</dev/null 7</dev/null
@@ -153,11 +154,13 @@ run() {
 		follow 5<&7 >&2 &
 		_tess_followers="$_tess_followers $!"
 	fi
+	trap : $_tess_signals # the program may signal its whole group, as with kill 0
 	(
 		PATH=$_tess_path TESS_TASK=$_tess_task
 		exec "$@" <"$_tess_in" >&3 2>&4 3>&- 4>&- 6<&- 7<&-
 	) || _tess_status=$?
-	[ -z "$_tess_followers" ] || { kill $_tess_followers; wait; cat <&6; cat <&7 >&2; }
+	trap - $_tess_signals
+	[ -z "$_tess_followers" ] || { kill $_tess_followers 2>/dev/null || :; wait; cat <&6; cat <&7 >&2; }
 	[ "$_tess_status" = 0 ] || exit "$_tess_status"
 }
 

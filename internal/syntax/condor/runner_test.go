@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -75,6 +76,9 @@ func TestTheRightProgramGetsTheRightFiles(t *testing.T) {
 	}{
 		{"an = in the executable's name", "executable = m=1.sh\nenvironment = a.b=c", nil, files{"ran": "mine\n"}},
 		{"an executable among the inputs", "executable = sum\ntransfer_executable = false\ntransfer_input_files = sum", nil, files{"ran": "mine\n"}},
+		{"a script that finds its files by its path", "executable = moves\ntransfer_input_files = sum", nil, files{"ran": "mine\n"}},
+		{"a script that signals its group", "shell = trap : TERM; echo 1; kill 0; echo 2\noutput = o", nil, files{"o": "1\n2\n"}},
+		{"a secret input", "shell = stat -c %a proxy sum >m\ntransfer_input_files = proxy, sum", nil, files{"m": "600\n755\n"}},
 		{"a shell with its own PATH", "shell = echo $PATH >p\nenvironment = PATH=/nowhere", nil, files{"p": "/nowhere\n"}},
 		{"the task's PATH", "shell = echo $PATH >p\nenvironment = PATH=/other", []string{"PATH=/nowhere"}, files{"p": "/nowhere\n"}},
 		{
@@ -109,9 +113,13 @@ func TestTheRightProgramGetsTheRightFiles(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			const program = "#!/bin/sh\necho mine >ran\n"
-			f, dir, err := read(t, c.text+"\nqueue", files{"m=1.sh": program, "sum": program, "cards/a": "", "cards/b": "", "more/cards/c": "", "more/added": "input"})
+			f, dir, err := read(t, c.text+"\nqueue", files{
+				"m=1.sh": program, "sum": program, "cards/a": "", "cards/b": "", "more/cards/c": "", "more/added": "input",
+				"proxy": "", "moves": "#!/bin/sh\nset -e; cd /; cd \"$(dirname \"$0\")\"; ./sum\n",
+			})
 			check(t, err)
 			check(t, os.Chmod(filepath.Join(dir, "sum"), 0o755))
+			check(t, os.Chmod(filepath.Join(dir, "proxy"), 0o600))
 			if got, _ := runLast(t, f, dir, Options{Env: c.env}); !maps.Equal(got, c.want) {
 				t.Errorf("kept %q, want %q", got, c.want)
 			}
@@ -194,10 +202,11 @@ func runLast(t *testing.T, f *File, dir string, options Options) (map[string]str
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
+	check(t, exec.CommandContext(t.Context(), "chmod", "-R", "a+rX", job).Run()) // as sent files arrive
 	// The job runs in task 18, which is the second retry of 17.
 	command := append(Command(), Retried(Command(), Retried(Command(), plan.Scripts[len(plan.Scripts)-1:], 17), 17)...)
 	cmd, stderr := exec.CommandContext(t.Context(), command[0], command[1:]...), &strings.Builder{}
-	cmd.Dir, cmd.Stderr = job, stderr
+	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = job, stderr, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Env = slices.Concat([]string{"PATH=/usr/bin:/bin", "TESS_TASK=18", "TESS_JOB=1", "TESS_CORES=1"}, options.Env)
 	out, err := cmd.Output()
 	if err != nil {

@@ -58,6 +58,7 @@ type Plan struct {
 	options Options
 	dir     string          // the submit directory
 	folders map[string]bool // by sent name, whether an input is one
+	private map[string]bool // and whether it is a file that only its owner may use
 }
 
 // Command is the task's command, to which each job adds its script.
@@ -70,7 +71,7 @@ const shell = "/bin/sh"
 func (f *File) Plan(dir string, options Options) (*Plan, error) {
 	plan := &Plan{
 		Send: map[string]string{}, Data: map[string]string{RunnerPath: runner},
-		options: options, dir: dir, folders: map[string]bool{},
+		options: options, dir: dir, folders: map[string]bool{}, private: map[string]bool{},
 	}
 	for i, job := range f.Jobs {
 		script, err := plan.script(job)
@@ -116,15 +117,16 @@ func (p *Plan) script(job Job) (string, error) {
 
 // command is the job's program and arguments. arrivals is what its directory holds at the top.
 func (p *Plan) command(job Job, arrivals map[string]string) ([]string, error) {
+	const scratch = variableMark + "_tess_own" + variableMark + "/work/" // a script may find its files by its own path
 	program := job.executable
 	switch top := topOf(program); {
 	case job.shell != "":
 		return []string{shell, "-c", job.shell}, nil
 	case !job.installed:
-		program = "./" + filepath.Base(program)
+		program = scratch + filepath.Base(program)
 	case filepath.IsAbs(program):
 	case arrivals[top] != "" || p.options.Sent[top] != "":
-		program = "./" + path.Clean(program)
+		program = scratch + path.Clean(program)
 	case top != program || job.Image == "" && !p.options.Image: // in a container, HTCondor searches PATH
 		return nil, fmt.Errorf("%s: executable: with transfer_executable = false, HTCondor looks for %s among the job's inputs, and it is none of them: "+
 			"transfer it, give its absolute path, or run it with shell = to search PATH", job.place, program)
