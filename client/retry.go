@@ -95,8 +95,22 @@ func allowance(request proto.Message, size int) (poll, work time.Duration) {
 	if r, ok := request.(interface{ GetPaths() []string }); ok && len(r.GetPaths()) > 0 {
 		work = 24 * time.Hour // the origins list folders, and the leader gives up on one that makes no progress
 	}
+	if plans(request) {
+		work = 20 * time.Minute
+	}
 	const slowLink = 250_000 // bytes a second
 	return poll, work + time.Duration(size)*time.Second/slowLink
+}
+
+// plans reports whether a request, however short, may have the leader plan millions of jobs.
+func plans(request proto.Message) bool {
+	switch r := request.(type) {
+	case *api.SubmitRequest, *api.PlanRequest, *api.MergeRequest:
+		return true
+	case *api.ControlRequest:
+		return r.GetAction() == "retry"
+	}
+	return false
 }
 
 func pause(ctx context.Context, cause error, failures int, left time.Duration) error {

@@ -69,6 +69,23 @@ func failUntil(elapsed, until time.Duration, err error) error {
 	return nil
 }
 
+func TestTheLeaderHasTimeToPlanALargeTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := retrying(DefaultPatience)(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
+			time.Sleep(5 * time.Minute)
+			return nil, ctx.Err()
+		})
+		for req, plans := range map[connect.AnyRequest]bool{
+			connect.NewRequest(&api.SubmitRequest{}): true, connect.NewRequest(&api.PlanRequest{}): true,
+			connect.NewRequest(&api.ControlRequest{Action: "retry"}): true, connect.NewRequest(&api.ControlRequest{Action: "cancel"}): false,
+		} {
+			if _, err := slow(t.Context(), req); (err == nil) != plans {
+				t.Errorf("%T %[1]v: %v", req.Any(), err)
+			}
+		}
+	})
+}
+
 func TestUnknownOutcomeNamesTheKey(t *testing.T) {
 	var used string
 	_, err := keyed("", func(key string) (int, error) {
