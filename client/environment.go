@@ -85,6 +85,7 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 	cmd := exec.CommandContext(ctx, "bash", "--norc", "-c", script, dir)
 	var complaints bytes.Buffer
 	cmd.Env, cmd.Stderr, cmd.WaitDelay = []string{"PATH=" + dir + "/bin:" + system, "CONDA_PREFIX=" + dir}, &complaints, time.Second
+	cmd.Env = append(cmd.Env, "CONDA_DEFAULT_ENV="+filepath.Base(dir), "HOME="+os.Getenv("HOME"), "USER="+os.Getenv("USER"), "LOGNAME="+os.Getenv("LOGNAME"))
 	for name, value := range variables {
 		cmd.Env = append(cmd.Env, name+"="+value)
 	}

@@ -46,6 +46,13 @@ func checkTaskYAML(text []byte) error {
 		if err := checkFilled(options); err != nil {
 			return err
 		}
+		for _, name := range []string{"env", "labels", "each"} {
+			if node, given := options[name]; given {
+				if err := checkSettings(name, cmp.Or(node.Alias, &node)); err != nil {
+					return err
+				}
+			}
+		}
 		for _, name := range []string{"command", "merge", "args"} {
 			if node, given := options[name]; given {
 				if err := cmp.Or(checkFolds(&node, lines), checkCommas(&node)); err != nil {
@@ -75,6 +82,24 @@ func checkFilled(options map[string]yaml.Node) error {
 		}
 		if blank && !slices.Contains(mayBeBlank, name) {
 			return fmt.Errorf("line %d: %s is empty: give a value, or leave it out", given.Line, name)
+		}
+	}
+	return nil
+}
+
+var (
+	furtherSetting = regexp.MustCompile(`(?s)=.*[\s,;][A-Za-z_][\w.]*\s*=([^=]|$)`)
+	spacedName     = regexp.MustCompile(`^[^=]*\s[^=]*=`)
+)
+
+// checkSettings refuses several NAME=VALUE that YAML has made one text of, and a name with a space.
+func checkSettings(key string, node *yaml.Node) error {
+	if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0 && furtherSetting.MatchString(node.Value) {
+		return fmt.Errorf("line %d: %s could be one value or several: write each on its own line as NAME: VALUE", node.Line, key)
+	}
+	for _, item := range append([]*yaml.Node{node}, node.Content...) {
+		if node.Kind != yaml.MappingNode && spacedName.MatchString(item.Value) {
+			return fmt.Errorf("line %d: a name under %s has a space: write NAME: VALUE", item.Line, key)
 		}
 	}
 	return nil
