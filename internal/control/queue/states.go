@@ -15,7 +15,7 @@ type stateRun struct {
 }
 
 // absentPage stands for a page that a sparse task has not stored.
-var absentPage = slices.Repeat([]byte{byte(absent)}, statePage)
+func absentPage() []byte { return slices.Repeat([]byte{byte(absent)}, statePage) }
 
 func (r stateRun) end() uint32 { return r.first + uint32(len(r.states)) }
 

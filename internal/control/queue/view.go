@@ -98,7 +98,7 @@ func (v *View) state(job uint32) (st state, err error) {
 		if v.states, err = record.Bytes(v.r, statesKey(v.ID).U32(page)); err != nil {
 			return 0, err
 		} else if v.states == nil && v.Info.GetSparse() {
-			v.states = absentPage
+			v.states = absentPage()
 		}
 		v.statesPage = page
 	}
