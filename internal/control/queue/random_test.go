@@ -33,6 +33,7 @@ type world struct {
 	changes          []Change
 	ended            map[jobID]string // state and output when first seen ended
 	commits          map[jobID]string
+	logged           []*Command
 }
 
 func TestRandomHistories(t *testing.T) {
@@ -56,6 +57,7 @@ func TestRandomHistories(t *testing.T) {
 }
 
 func (w *world) do(t *rapid.T, c *Command) Result {
+	w.logged = append(w.logged, c)
 	result, other := w.leader.do(c), w.follower.apply(c)
 	if !reflect.DeepEqual(result, other) {
 		t.Fatalf("%v gave %v on one member and %v on the other", c, result, other)
