@@ -29,7 +29,10 @@ func (w *world) commands(t *rapid.T) map[protoreflect.Name]func() proto.Message 
 	removal := func() proto.Message { return &RemoveDataset{Name: "s", Key: fmt.Sprint(few()), User: "ada"} }
 	batch := func() proto.Message {
 		at := w.pickJob(t)
-		id := api.NewHandout(&api.AttemptID{Task: at.task, Job: at.job, Attempt: few()}, 7)
+		id := api.NewHandout(&api.AttemptID{Task: at.task, Job: at.job, Attempt: 1}, uint64(1+few()))
+		if coin() {
+			w.do(t, &Command{Kind: &Command_AddStock{&AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: at.task, Jobs: []uint32{at.job}}}}}})
+		}
 		ops := []*Op{
 			{Adopt: &Adopt{Begun: coin(), Run: bindOp(id, 1).GetBind(), Report: &api.Report{Outcome: api.Outcome(few()), Stored: stored(id, 1)}}},
 			{Fail: &Fail{Task: at.task, Job: at.job, Reason: "never"}},
