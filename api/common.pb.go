@@ -442,8 +442,9 @@ type File struct {
 	OtherNames []string `protobuf:"bytes,10,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // only in listings, if pinned
 	// Set if there is no hash and the entry is older than the last restore, which it names. The history that was lost may have
 	// read other bytes under this id, so only what was read with the same number stands for the file. It is not stored.
-	Restore       uint32   `protobuf:"varint,11,opt,name=restore,proto3" json:"restore,omitempty"`
-	Regions       []string `protobuf:"bytes,30,rep,name=regions,proto3" json:"regions,omitempty"` // with object: its Stored.regions
+	Restore       uint32            `protobuf:"varint,11,opt,name=restore,proto3" json:"restore,omitempty"`
+	Regions       []string          `protobuf:"bytes,30,rep,name=regions,proto3" json:"regions,omitempty"`                                                                                          // with object: its Stored.regions
+	PathsAt       map[string]string `protobuf:"bytes,31,rep,name=paths_at,json=pathsAt,proto3" json:"paths_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in Rucio's listings: by origin, the path of a replica that has another
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *File) GetRestore() uint32 {
 func (x *File) GetRegions() []string {
 	if x != nil {
 		return x.Regions
+	}
+	return nil
+}
+
+func (x *File) GetPathsAt() map[string]string {
+	if x != nil {
+		return x.PathsAt
 	}
 	return nil
 }
@@ -1563,7 +1571,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x04 \x01(\rR\x05piece\x12\x18\n" +
-	"\ahandout\x18\x05 \x01(\x06R\ahandout\"\x8a\x03\n" +
+	"\ahandout\x18\x05 \x01(\x06R\ahandout\"\xfd\x03\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -1578,10 +1586,14 @@ const file_api_common_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"otherNames\x12\x18\n" +
 	"\arestore\x18\v \x01(\rR\arestore\x12\x18\n" +
-	"\aregions\x18\x1e \x03(\tR\aregions\x1a9\n" +
+	"\aregions\x18\x1e \x03(\tR\aregions\x125\n" +
+	"\bpaths_at\x18\x1f \x03(\v2\x1a.tess.v1.File.PathsAtEntryR\apathsAt\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a:\n" +
+	"\fPathsAtEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
 	"\b_adler32\"p\n" +
 	"\x05Input\x12!\n" +
@@ -1738,7 +1750,7 @@ func file_api_common_proto_rawDescGZIP() []byte {
 }
 
 var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_common_proto_goTypes = []any{
 	(StreamAs)(0),      // 0: tess.v1.StreamAs
 	(Role)(0),          // 1: tess.v1.Role
@@ -1758,27 +1770,29 @@ var file_api_common_proto_goTypes = []any{
 	(*History)(nil),    // 15: tess.v1.History
 	(*Selection)(nil),  // 16: tess.v1.Selection
 	nil,                // 17: tess.v1.File.StampsEntry
-	nil,                // 18: tess.v1.Program.EnvEntry
+	nil,                // 18: tess.v1.File.PathsAtEntry
+	nil,                // 19: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
 	3,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
 	17, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
-	6,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
-	7,  // 3: tess.v1.Input.packs:type_name -> tess.v1.Input
-	9,  // 4: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	18, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
-	0,  // 6: tess.v1.Program.stream_as:type_name -> tess.v1.StreamAs
-	1,  // 7: tess.v1.Claims.role:type_name -> tess.v1.Role
-	2,  // 8: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
-	14, // 9: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
-	13, // 10: tess.v1.Claims.admissions:type_name -> tess.v1.Admission
-	5,  // 11: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	14, // 12: tess.v1.History.newest:type_name -> tess.v1.Mark
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 2: tess.v1.File.paths_at:type_name -> tess.v1.File.PathsAtEntry
+	6,  // 3: tess.v1.Input.file:type_name -> tess.v1.File
+	7,  // 4: tess.v1.Input.packs:type_name -> tess.v1.Input
+	9,  // 5: tess.v1.Manifest.members:type_name -> tess.v1.Member
+	19, // 6: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	0,  // 7: tess.v1.Program.stream_as:type_name -> tess.v1.StreamAs
+	1,  // 8: tess.v1.Claims.role:type_name -> tess.v1.Role
+	2,  // 9: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
+	14, // 10: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
+	13, // 11: tess.v1.Claims.admissions:type_name -> tess.v1.Admission
+	5,  // 12: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	14, // 13: tess.v1.History.newest:type_name -> tess.v1.Mark
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1793,7 +1807,7 @@ func file_api_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

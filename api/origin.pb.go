@@ -959,6 +959,7 @@ type VouchResponse struct {
 	OtherNames    []string               `protobuf:"bytes,2,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // if it is pinned and unread: all that it stands for, or none
 	Seen          bool                   `protobuf:"varint,3,opt,name=seen,proto3" json:"seen,omitempty"`                              // the caller has had a copy, and no admin has said that it is gone
 	Gone          bool                   `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`                              // an admin has said so
+	Path          string                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`                               // of the caller's replica, if that is not the entry's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1020,13 @@ func (x *VouchResponse) GetGone() bool {
 		return x.Gone
 	}
 	return false
+}
+
+func (x *VouchResponse) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 var File_api_origin_proto protoreflect.FileDescriptor
@@ -1098,13 +1106,14 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x01\"\"\n" +
 	"\fVouchRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\x04R\x04file\"r\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\"\x86\x01\n" +
 	"\rVouchResponse\x12\x18\n" +
 	"\avouched\x18\x01 \x01(\bR\avouched\x12\x1f\n" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
 	"otherNames\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\bR\x04seen\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone2\xf3\x01\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path2\xf3\x01\n" +
 	"\aArchive\x125\n" +
 	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01\x123\n" +
 	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse\x12B\n" +

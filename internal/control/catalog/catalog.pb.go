@@ -1011,11 +1011,12 @@ type Registration struct {
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Claimant      string                 `protobuf:"bytes,2,opt,name=claimant,proto3" json:"claimant,omitempty"` // set while only this user says that the path holds such a file
 	Stamps        map[string]uint64      `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Uncompared    map[string]uint64      `protobuf:"bytes,4,rep,name=uncompared,proto3" json:"uncompared,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // stamps of copies that are not known to have the entry's bytes
-	Lagging       []string               `protobuf:"bytes,5,rep,name=lagging,proto3" json:"lagging,omitempty"`                                                                                   // origins that had an earlier version when the entry was made
-	VersionFloor  uint32                 `protobuf:"varint,6,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`                                                    // as it was then; each restore raises it
-	OtherNames    []string               `protobuf:"bytes,7,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`                                                           // that its entry stands for, if that is pinned
-	Gone          []string               `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`                                                                                         // origins that an admin has said no longer have it, until they are seen with it again
+	Uncompared    map[string]uint64      `protobuf:"bytes,4,rep,name=uncompared,proto3" json:"uncompared,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`        // stamps of copies that are not known to have the entry's bytes
+	Lagging       []string               `protobuf:"bytes,5,rep,name=lagging,proto3" json:"lagging,omitempty"`                                                                                          // origins that had an earlier version when the entry was made
+	VersionFloor  uint32                 `protobuf:"varint,6,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`                                                           // as it was then; each restore raises it
+	OtherNames    []string               `protobuf:"bytes,7,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`                                                                  // that its entry stands for, if that is pinned
+	Gone          []string               `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`                                                                                                // origins that an admin has said no longer have it, until they are seen with it again
+	PathsAt       map[string]string      `protobuf:"bytes,9,rep,name=paths_at,json=pathsAt,proto3" json:"paths_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in File
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1103,13 @@ func (x *Registration) GetOtherNames() []string {
 func (x *Registration) GetGone() []string {
 	if x != nil {
 		return x.Gone
+	}
+	return nil
+}
+
+func (x *Registration) GetPathsAt() map[string]string {
+	if x != nil {
+		return x.PathsAt
 	}
 	return nil
 }
@@ -1333,7 +1341,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"removalKey\x12\"\n" +
 	"\rwarm_asked_ms\x18\x14 \x01(\x03R\vwarmAskedMs\"L\n" +
 	"\x05Place\x12C\n" +
-	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xbe\x03\n" +
+	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xc1\x04\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12A\n" +
@@ -1345,13 +1353,17 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\rversion_floor\x18\x06 \x01(\rR\fversionFloor\x12\x1f\n" +
 	"\vother_names\x18\a \x03(\tR\n" +
 	"otherNames\x12\x12\n" +
-	"\x04gone\x18\b \x03(\tR\x04gone\x1a9\n" +
+	"\x04gone\x18\b \x03(\tR\x04gone\x12E\n" +
+	"\bpaths_at\x18\t \x03(\v2*.tess.catalog.v1.Registration.PathsAtEntryR\apathsAt\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a=\n" +
 	"\x0fUncomparedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"d\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a:\n" +
+	"\fPathsAtEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
@@ -1375,7 +1387,7 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: tess.catalog.v1.Command
 	(*Caller)(nil),                  // 1: tess.catalog.v1.Caller
@@ -1397,14 +1409,15 @@ var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	nil,                             // 17: tess.catalog.v1.Variant.MetaEntry
 	nil,                             // 18: tess.catalog.v1.Registration.StampsEntry
 	nil,                             // 19: tess.catalog.v1.Registration.UncomparedEntry
-	(*api.SetHashRequest)(nil),      // 20: tess.v1.SetHashRequest
-	(*api.ShareDatasetRequest)(nil), // 21: tess.v1.ShareDatasetRequest
-	(*api.File)(nil),                // 22: tess.v1.File
-	(*api.Dataset)(nil),             // 23: tess.v1.Dataset
+	nil,                             // 20: tess.catalog.v1.Registration.PathsAtEntry
+	(*api.SetHashRequest)(nil),      // 21: tess.v1.SetHashRequest
+	(*api.ShareDatasetRequest)(nil), // 22: tess.v1.ShareDatasetRequest
+	(*api.File)(nil),                // 23: tess.v1.File
+	(*api.Dataset)(nil),             // 24: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	6,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	20, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	21, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
 	6,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
 	4,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
 	6,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
@@ -1412,24 +1425,25 @@ var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	3,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
 	2,  // 7: tess.catalog.v1.Command.share:type_name -> tess.catalog.v1.Share
 	1,  // 8: tess.catalog.v1.Share.caller:type_name -> tess.catalog.v1.Caller
-	21, // 9: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
-	22, // 10: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	22, // 9: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
+	23, // 10: tess.catalog.v1.Append.files:type_name -> tess.v1.File
 	7,  // 11: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
 	15, // 12: tess.catalog.v1.Append.meta:type_name -> tess.catalog.v1.Append.MetaEntry
 	9,  // 13: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
 	8,  // 14: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
 	16, // 15: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
 	17, // 16: tess.catalog.v1.Variant.meta:type_name -> tess.catalog.v1.Variant.MetaEntry
-	23, // 17: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	24, // 17: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
 	7,  // 18: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
 	12, // 19: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
 	18, // 20: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
 	19, // 21: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 22: tess.catalog.v1.Registration.paths_at:type_name -> tess.catalog.v1.Registration.PathsAtEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -1454,7 +1468,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,3 +83,15 @@ func Unchanged(r pebble.Reader, entry *api.File, origin string, now map[string]u
 		return s.GetFile() == entry.GetId() && s.GetStamps()[origin] != 0 && !s.changed(origin, now)
 	}), err
 }
+
+// PathAt returns the path of an origin's replica of an entry, if Rucio has given it another.
+func PathAt(r pebble.Reader, entry *api.File, origin string) (string, error) {
+	place := &Place{}
+	_, err := record.Get(r, placeKey(entry), place)
+	for _, s := range place.GetRegistrations() {
+		if s.GetFile() == entry.GetId() {
+			return s.GetPathsAt()[origin], err
+		}
+	}
+	return "", err
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
@@ -50,7 +51,8 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 			tx.Get(placeKey(f), place)
 		}
 		v := place.sight(f, c.GetVersionFloor(), claimant)
-		f.Stamps, f.Pinned, f.OtherNames, f.Hash = nil, false, nil, nil
+		pathsAt := f.GetPathsAt()
+		f.Stamps, f.Pinned, f.OtherNames, f.Hash, f.PathsAt = nil, false, nil, nil, nil
 		if len(v.lagging) > 0 {
 			f.Origins = slices.DeleteFunc(api.StampedBy(v.stamps), func(o string) bool { return slices.Contains(v.lagging, o) })
 		}
@@ -69,6 +71,7 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 		case AddOrigins(entry, f):
 			tx.Put(fileKey(entry.GetId()), entry)
 		}
+		proto.Merge(s, &Registration{PathsAt: pathsAt})
 		if len(entry.GetHash()) == 0 && entry.Adler32 == nil && v.agreed() && len(api.StampedBy(v.stamps)) > 1 {
 			entry.Hash = v.hash
 			tx.Put(fileKey(entry.GetId()), entry)

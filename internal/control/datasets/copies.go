@@ -82,8 +82,12 @@ func (svc *Service) Vouch(ctx context.Context, req *api.VouchRequest) (*api.Vouc
 			return nil, err
 		}
 		caller := auth.Caller(ctx).GetName()
+		path, err := catalog.PathAt(r, entry, caller)
+		if err != nil {
+			return nil, err
+		}
 		names, err := catalog.OtherNames(r, req.GetFile())
-		return &api.VouchResponse{Vouched: vouched, OtherNames: names, Seen: slices.Contains(past.Seen, caller), Gone: slices.Contains(past.Gone, caller)}, err
+		return &api.VouchResponse{Path: path, Vouched: vouched, OtherNames: names, Seen: slices.Contains(past.Seen, caller), Gone: slices.Contains(past.Gone, caller)}, err
 	})
 }
 
@@ -125,6 +129,13 @@ func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest)
 	caller := auth.Caller(ctx).GetName()
 	unread, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.File, error) {
 		entry, err := catalog.File(r, req.GetFile())
+		if err != nil {
+			return nil, err
+		}
+		path, err := catalog.PathAt(r, entry, caller)
+		if path != "" && len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), caller) {
+			req.Stamps = nil // or it would be expected to have the entry's path from now on
+		}
 		if err != nil || len(entry.GetHash()) > 0 {
 			return nil, err
 		}

@@ -88,6 +88,7 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 		err = svc.listUpload(ctx, req, l)
 	default:
 		l.untrusted = !frontend.IsAdmin(caller)
+		dropPathsAt(slices.Concat(req.GetFiles(), req.GetAliases()))
 		if l.Files, err = svc.listTrusted(req.GetFiles()); err == nil {
 			l.aliases, err = svc.listTrusted(req.GetAliases())
 		}

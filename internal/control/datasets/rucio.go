@@ -10,8 +10,10 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -43,6 +45,9 @@ func (ls *lister) listRucio(ctx context.Context, typed []string) ([]*api.File, e
 	if err != nil {
 		return nil, cmp.Or(append(failures, err)...) // an origin that has failed may have had the rest
 	}
+	if !ls.Front.Known(queue.Mended) {
+		dropPathsAt(files)
+	}
 	count := len(files)
 	if files, err = ls.listTrusted(files); err == nil && len(files) < count {
 		return nil, invalid("Rucio has %d files, and gives them only %d paths", count, len(files))
@@ -50,8 +55,14 @@ func (ls *lister) listRucio(ctx context.Context, typed []string) ([]*api.File, e
 	return files, err
 }
 
+func dropPathsAt(files []*api.File) {
+	for _, f := range files {
+		f.PathsAt = nil
+	}
+}
+
 // joinReplicas gives each file the path that it has at the first origin with a replica.
-// One on tape is left out if there is one on disk, so that caches turn to it last.
+// An origin that has it under another path, or on tape while another has it on disk, is left out, so that caches turn to it last.
 func joinReplicas(origins []*api.Node, answers [][]*api.RucioFile) (files []*api.File, _ error) {
 	placed, onDisk := map[string]*api.File{}, map[string]bool{}
 	for _, told := range slices.Concat(answers...) {
@@ -80,6 +91,9 @@ func joinReplicas(origins []*api.Node, answers [][]*api.RucioFile) (files []*api
 			if placed[told.GetName()] == nil {
 				return nil, invalid("only %d of the %d files in Rucio are at an origin. The origin %s lacks %q: %s",
 					len(files), len(placed), origins[i].GetName(), told.GetName(), told.GetLack())
+			}
+			if f, path := placed[told.GetName()], told.GetFile().GetPath(); path != "" && path != f.GetPath() && f.Adler32 != nil {
+				proto.Merge(f, &api.File{PathsAt: map[string]string{origins[i].GetName(): path}})
 			}
 		}
 	}

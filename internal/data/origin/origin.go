@@ -7,6 +7,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,6 +101,9 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	file, err := content.Entry(req)
 	if err != nil {
 		return err
+	}
+	if s.rucio != nil && !s.trees.isNamedBy(file) {
+		file.Path = cmp.Or(s.trees.vouch(file).GetPath(), file.GetPath())
 	}
 	if !isOwn(file) {
 		return fmt.Errorf("%q is not a file of origin %s: %w", file.GetPath(), s.Name, content.ErrUnavailable)

@@ -72,6 +72,11 @@ func key(file *api.File) string {
 	return string(key)
 }
 
+// isNamedBy reports whether an entry's path is meant for this origin.
+func (t *trees) isNamedBy(file *api.File) bool {
+	return len(file.GetOrigins()) == 0 || slices.Contains(file.GetOrigins(), t.node.Name)
+}
+
 func (t *trees) path(file *api.File) string { return t.pathOf(key(file)) }
 
 func (t *trees) pathOf(key string) string {

@@ -67,7 +67,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	"NamedInputs": {always: "name inputs"},
 	"Seeds":       {always: "key first"},
 	"Input":       {always: "file packs", ignored: "capability"},
-	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions paths_at"},
+	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions"},
 }
 
 // classOf also reports whether the field is listed.

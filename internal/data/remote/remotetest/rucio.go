@@ -14,6 +14,7 @@ import (
 type RucioFile struct {
 	Name, Content string
 	RSEs          []string
+	Folders       map[string]string // by storage element: what comes before Name there
 }
 
 // Rucio answers four calls of Rucio's REST API as its server does, for the account "tess" and the scope "data".
@@ -66,7 +67,7 @@ func (m *Rucio) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if pfns := (object{}); call == "/list" {
 			if line["pfns"] = pfns; slices.Contains(f.RSEs, asked.RSE) && slices.Contains(asked.Schemes, "root") {
 				pfns["davs://door.example.org:443/other/"+f.Name] = object{"rse": asked.RSE, "type": kind}
-				pfns["root://door.example.org:1094//pnfs/"+asked.RSE+"/rucio/"+f.Name] = object{"rse": asked.RSE, "type": kind}
+				pfns["root://door.example.org:1094//pnfs/"+asked.RSE+"/rucio/"+f.Folders[asked.RSE]+f.Name] = object{"rse": asked.RSE, "type": kind}
 			}
 		}
 		_ = out.Encode(line)
