@@ -159,6 +159,7 @@ type TailStanding struct {
 	LedMs         int64                  `protobuf:"varint,10,opt,name=led_ms,json=ledMs,proto3" json:"led_ms,omitempty"` // when it last knew a leader to be at work, by its own clock
 	NowMs         int64                  `protobuf:"varint,11,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // by the same clock
 	Restarted     bool                   `protobuf:"varint,12,opt,name=restarted,proto3" json:"restarted,omitempty"`      // since it last heard a leader at work
+	Kept          *TailPoint             `protobuf:"bytes,13,opt,name=kept,proto3" json:"kept,omitempty"`                 // the last that a leader has sent this process
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +278,13 @@ func (x *TailStanding) GetRestarted() bool {
 	return false
 }
 
+func (x *TailStanding) GetKept() *TailPoint {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 type TailEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -337,6 +345,7 @@ type TailAppend struct {
 	Committed     *TailPoint             `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"`
 	After         *TailPoint             `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"` // the entry before these; unset if the store is not asked to keep any
 	Entries       []*TailEntry           `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Kept          *TailPoint             `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"` // the leader, with an index up to which two stores have had its log
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +411,13 @@ func (x *TailAppend) GetAfter() *TailPoint {
 func (x *TailAppend) GetEntries() []*TailEntry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *TailAppend) GetKept() *TailPoint {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -555,7 +571,7 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\"%\n" +
 	"\vTailRequest\x12\x16\n" +
-	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xa8\x03\n" +
+	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xd0\x03\n" +
 	"\fTailStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06leader\x18\x02 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x120\n" +
@@ -569,17 +585,19 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x06led_ms\x18\n" +
 	" \x01(\x03R\x05ledMs\x12\x15\n" +
 	"\x06now_ms\x18\v \x01(\x03R\x05nowMs\x12\x1c\n" +
-	"\trestarted\x18\f \x01(\bR\trestarted\"7\n" +
+	"\trestarted\x18\f \x01(\bR\trestarted\x12&\n" +
+	"\x04kept\x18\r \x01(\v2\x12.tess.v1.TailPointR\x04kept\"7\n" +
 	"\tTailEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xef\x01\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\x97\x02\n" +
 	"\n" +
 	"TailAppend\x12*\n" +
 	"\x06leader\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x12+\n" +
 	"\x05claim\x18\x02 \x01(\v2\x15.tess.v1.TailStandingR\x05claim\x120\n" +
 	"\tcommitted\x18\x03 \x01(\v2\x12.tess.v1.TailPointR\tcommitted\x12(\n" +
 	"\x05after\x18\x04 \x01(\v2\x12.tess.v1.TailPointR\x05after\x12,\n" +
-	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentries\"n\n" +
+	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentries\x12&\n" +
+	"\x04kept\x18\x06 \x01(\v2\x12.tess.v1.TailPointR\x04kept\"n\n" +
 	"\aTailAck\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x1f\n" +
@@ -627,26 +645,28 @@ var file_api_tail_proto_depIdxs = []int32{
 	0,  // 3: tess.v1.TailStanding.last:type_name -> tess.v1.TailPoint
 	0,  // 4: tess.v1.TailStanding.certain:type_name -> tess.v1.TailPoint
 	7,  // 5: tess.v1.TailStanding.directory:type_name -> tess.v1.Directory
-	0,  // 6: tess.v1.TailAppend.leader:type_name -> tess.v1.TailPoint
-	2,  // 7: tess.v1.TailAppend.claim:type_name -> tess.v1.TailStanding
-	0,  // 8: tess.v1.TailAppend.committed:type_name -> tess.v1.TailPoint
-	0,  // 9: tess.v1.TailAppend.after:type_name -> tess.v1.TailPoint
-	3,  // 10: tess.v1.TailAppend.entries:type_name -> tess.v1.TailEntry
-	2,  // 11: tess.v1.TailPart.standing:type_name -> tess.v1.TailStanding
-	3,  // 12: tess.v1.TailPart.entries:type_name -> tess.v1.TailEntry
-	1,  // 13: tess.v1.Tail.Look:input_type -> tess.v1.TailRequest
-	1,  // 14: tess.v1.Tail.Fetch:input_type -> tess.v1.TailRequest
-	4,  // 15: tess.v1.Tail.Follow:input_type -> tess.v1.TailAppend
-	6,  // 16: tess.v1.Tail.Rebase:input_type -> tess.v1.TailPart
-	2,  // 17: tess.v1.Tail.Look:output_type -> tess.v1.TailStanding
-	6,  // 18: tess.v1.Tail.Fetch:output_type -> tess.v1.TailPart
-	5,  // 19: tess.v1.Tail.Follow:output_type -> tess.v1.TailAck
-	5,  // 20: tess.v1.Tail.Rebase:output_type -> tess.v1.TailAck
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 6: tess.v1.TailStanding.kept:type_name -> tess.v1.TailPoint
+	0,  // 7: tess.v1.TailAppend.leader:type_name -> tess.v1.TailPoint
+	2,  // 8: tess.v1.TailAppend.claim:type_name -> tess.v1.TailStanding
+	0,  // 9: tess.v1.TailAppend.committed:type_name -> tess.v1.TailPoint
+	0,  // 10: tess.v1.TailAppend.after:type_name -> tess.v1.TailPoint
+	3,  // 11: tess.v1.TailAppend.entries:type_name -> tess.v1.TailEntry
+	0,  // 12: tess.v1.TailAppend.kept:type_name -> tess.v1.TailPoint
+	2,  // 13: tess.v1.TailPart.standing:type_name -> tess.v1.TailStanding
+	3,  // 14: tess.v1.TailPart.entries:type_name -> tess.v1.TailEntry
+	1,  // 15: tess.v1.Tail.Look:input_type -> tess.v1.TailRequest
+	1,  // 16: tess.v1.Tail.Fetch:input_type -> tess.v1.TailRequest
+	4,  // 17: tess.v1.Tail.Follow:input_type -> tess.v1.TailAppend
+	6,  // 18: tess.v1.Tail.Rebase:input_type -> tess.v1.TailPart
+	2,  // 19: tess.v1.Tail.Look:output_type -> tess.v1.TailStanding
+	6,  // 20: tess.v1.Tail.Fetch:output_type -> tess.v1.TailPart
+	5,  // 21: tess.v1.Tail.Follow:output_type -> tess.v1.TailAck
+	5,  // 22: tess.v1.Tail.Rebase:output_type -> tess.v1.TailAck
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_tail_proto_init() }

@@ -43,7 +43,7 @@ At first, users could not even read once anything had been logged that only one 
 `Status`, `ListTasks`, `Jobs`, `Show` and `Whereabouts` are answered from it, after the usual proof of leadership. Progress is then counted by jobs, since finer figures come from the live state.
 A wait for a task that has not ended still fails with the cause. So does every call if a store knows of a restored group, which may have told more.
 
-**A new leader has no such snapshot**, and refuses reads until two stores are back. Only a change to what is logged could tell it how far the stores had got.
+**A new leader has no such snapshot**, and [builds one](bugs/2392-new-leader-refuses-reads.md) from a store's log.
 `TestWithOneStoreUpUsersReadWhatWasToldAndNoMore` fails without the snapshot, and also if the live state is read in its place.
 
 ## What else went wrong

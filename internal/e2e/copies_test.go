@@ -34,7 +34,6 @@ func TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies(t *testing.T) 
 	if err := os.RemoveAll(g.Process(stores[1]).Dir); err != nil {
 		t.Fatal(err)
 	}
-	startNodes(t, g, stores[1]) // with nothing, since users get no answer while only one store is up
 	g.Run("get", task, t.TempDir())
 }
 

@@ -1,16 +1,17 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -155,12 +156,52 @@ func TestARestoreSaysThatTheStoresLackAnAdminsChange(t *testing.T) {
 
 func TestANewLeaderAnswersReadsWithOneStoreUp(t *testing.T) {
 	t.Parallel()
-	g := startCentre(t)
-	for _, name := range named(g, "store")[1:] {
-		g.Kill(name)
-	}
-	g.Kill(must(g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))).GetLeader())
+	g := gridtest.Start(t, gridtest.Small())
+	awaitHealthy(g)
+	stores := named(g, "store")
+	g.Kill(stores[0])
+	done := g.Run("submit", "--wait", "--", "echo", "kept")
+	g.Kill(stores[1])
 	awaitRefusal(t, g, "until two stores have a copy")
-	_, err := g.Admin.WithPatience(0).Tasks.ListTasks(t.Context(), new(api.ListTasksRequest))
-	bugtest.Shows(t, err != nil, "2392: users cannot read the queue", err)
+	for range 2 {
+		leader := must(g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))).GetLeader()
+		g.Eventually("the leader has logged how far it has got", func() bool {
+			return bytes.Contains(must(os.ReadFile(g.LogPath(leader))), []byte("confirming nothing more"))
+		})
+		g.Kill(leader)
+		if list := must(g.Admin.Tasks.ListTasks(t.Context(), new(api.ListTasksRequest))); len(list.GetTasks()) != 1 {
+			t.Errorf("one task was confirmed, and the list is %v", list)
+		}
+		g.Run("get", done, t.TempDir())
+		must(0, os.Truncate(g.LogPath(leader), 0))
+		startNodes(t, g, leader)
+		g.Eventually("it votes again", func() bool {
+			out, _, _ := g.Try("admin", "quorum")
+			return strings.Count(out, "follower") == 2 && !strings.Contains(out, "catching up")
+		})
+	}
+	startNodes(t, g, stores[1])
+	g.Run("submit", "--wait", "--", "true")
+}
+
+// A thin link with a long queue stalls so whenever TCP recovers from a loss.
+func TestARestoreBearsALinkThatStalls(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	var task string
+	for range 8 {
+		task = g.Run("submit", "--name", "precious", "--", "echo", strings.Repeat("x", 100_000))
+	}
+	wipe(t, g, named(g, "matchmaker")...)
+	proxy := g.LossyProxy(func() func() bool {
+		reads := 0
+		return func() bool {
+			if reads++; reads == 20 { // of at most 32 KiB each
+				time.Sleep(8 * time.Second)
+			}
+			return false
+		}
+	})
+	restoreFrom(t, g, "b", "--proxy", proxy)
+	checkPrecious(t, g, task)
 }

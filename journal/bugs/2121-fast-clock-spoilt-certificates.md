@@ -6,8 +6,8 @@
 
 **Cause.** The fix of 1943 took a new certificate with every answer to its question for the keys, from whichever member gave it.
 
-**Fix.** An answer with the same keys is dropped.
+**Fix.** An answer with the same keys is dropped. A member that was over a year ahead could still spoil its own certificate, so a server now renews one that is not valid yet.
 
-**Test.** `node.TestAMatchmakerThatHasTheKeysKeepsItsCertificate`.
+**Test.** `node.TestAMatchmakerThatHasTheKeysKeepsItsCertificate` and `TestACertificateFromAClockThatWasFarAheadIsRenewed`.
 
-**Cost.** None. A member that is over a year ahead can still spoil its own certificate, or that of one which lacks a key, until that one restarts.
+**Cost.** None.

@@ -1,7 +1,9 @@
 package dispatch_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -28,4 +30,18 @@ func TestAPilotHearsNothingThatTheStoresLack(t *testing.T) {
 	withheld(p.success(b, "a", "b"), queue.Committed)
 	p.succeed(b, "a", "b")
 	g.expectCommitted(task, 1)
+}
+
+func TestAPilotWhoseAnswerIsWithheldDoesNotWaitOutItsPoll(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 200}) // so a poll lasts 50 s
+	g.submit(1)
+	g.unkept.Store(true)
+	p := g.pilot("p")
+	req := p.request(nil)
+	req.HoldS = 60
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	if resp, err := p.client.Sync(ctx, req); err != nil || len(resp.Bindings) > 0 {
+		t.Errorf("it is told %v: %v", resp, err)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 )
 
 // contact is when a relay, or any relay of a region, was heard.
@@ -189,10 +190,23 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 		r.post(func() { rel.outbox = slices.Concat(rest, rel.outbox) })
 	}
 	// Or a restore could give an attempt's number twice. The pull itself succeeds, so pilots keep their leases while the stores are away, and ask again.
-	if len(resp.GetAnswers()) > 0 && s.cfg.Kept != nil && s.cfg.Kept(ctx) != nil {
-		resp.Answers = nil
+	if len(resp.GetAnswers()) > 0 && s.cfg.Kept != nil && !s.keptSoon(ctx) {
+		for _, a := range resp.GetAnswers() { // or each would wait out its poll, however soon the stores are back
+			a.Response = new(api.SyncResponse)
+		}
 	}
 	return resp, nil
+}
+
+// keptSoon gives the stores a moment to return, which also paces the pilots that ask again.
+func (s *Service) keptSoon(ctx context.Context) bool {
+	deadline := time.Now().Add(s.cfg.Node.Directory().Lease() / 30)
+	for failures := 1; s.cfg.Kept(ctx) != nil; failures++ {
+		if time.Now().After(deadline) || dial.Pause(ctx, failures, 250*time.Millisecond) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // reveal completes the first answers, or all, with their bindings. A pilot that gets only some of its own gets the rest when it asks again.

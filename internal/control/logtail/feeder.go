@@ -180,10 +180,10 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 	for wasKeeper := false; ; {
 		grown := f.Log.Grown()
 		f.mu.Lock()
-		keeps, inOffice := f.office.keeps(f.name), f.office.inOffice()
+		keeps, inOffice, paused, kept := f.office.keeps(f.name), f.office.inOffice(), f.office.paused, f.office.lastTold()
 		f.mu.Unlock()
-		// Acknowledgements from before the last state may still ask for one.
-		if keeps && !f.sending && (after == nil || wantsState.Load() && time.Since(rebasedAt) > heartbeat) {
+		// Acknowledgements from before the last state may still ask for one. In a pause, a successor may need the old one.
+		if keeps && !f.sending && (after == nil || wantsState.Load() && !paused && time.Since(rebasedAt) > heartbeat) {
 			f.sending = true
 			f.wanted <- struct{}{}
 		}
@@ -194,6 +194,7 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 		} else if err != nil {
 			return err
 		}
+		m.Kept = f.office.committed(kept)
 		wait := heartbeat
 		if !inOffice { // a committed point would set the store against any other history
 			m.Committed = nil

@@ -63,6 +63,12 @@ func (l *Ledger) after(c *Command) *Ledger {
 	switch kind := c.Kind.(type) {
 	case *Command_Begin:
 		next.Reigns = append(slices.Clone(next.Reigns[max(len(next.Reigns)+1-reignsKept, 0):]), kind.Begin)
+	case *Command_Pause:
+		if last := len(next.Reigns) - 1; last >= 0 && next.Reigns[last].Term == kind.Pause.GetTerm() {
+			reign := proto.CloneOf(next.Reigns[last])
+			reign.PausedAt = kind.Pause.PausedAt
+			next.Reigns = append(slices.Clone(next.Reigns[:last]), reign)
+		}
 	case *Command_Require:
 		next.Required = true
 	case *Command_Succeeded:

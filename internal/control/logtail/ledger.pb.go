@@ -97,7 +97,8 @@ type Reign struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"` // of the first entry after the term of the reign before
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`                       // of the first entry after the term of the reign before
+	PausedAt      uint64                 `protobuf:"varint,4,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"` // if set, two stores have had the log up to here, and nothing later has been told
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *Reign) GetRun() uint64 {
 func (x *Reign) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Reign) GetPausedAt() uint64 {
+	if x != nil {
+		return x.PausedAt
 	}
 	return 0
 }
@@ -247,6 +255,7 @@ type Command struct {
 	//	*Command_Require
 	//	*Command_Succeeded
 	//	*Command_Found
+	//	*Command_Pause
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -325,6 +334,15 @@ func (x *Command) GetFound() *Ledger {
 	return nil
 }
 
+func (x *Command) GetPause() *Reign {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Pause); ok {
+			return x.Pause
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -345,6 +363,10 @@ type Command_Found struct {
 	Found *Ledger `protobuf:"bytes,4,opt,name=found,proto3,oneof"` // the first command of a group
 }
 
+type Command_Pause struct {
+	Pause *Reign `protobuf:"bytes,5,opt,name=pause,proto3,oneof"` // sets paused_at of the last reign, if that has this term. Release 0.7 lacks it
+}
+
 func (*Command_Begin) isCommand_Kind() {}
 
 func (*Command_Require) isCommand_Kind() {}
@@ -352,6 +374,8 @@ func (*Command_Require) isCommand_Kind() {}
 func (*Command_Succeeded) isCommand_Kind() {}
 
 func (*Command_Found) isCommand_Kind() {}
+
+func (*Command_Pause) isCommand_Kind() {}
 
 var File_internal_control_logtail_ledger_proto protoreflect.FileDescriptor
 
@@ -364,11 +388,12 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\x06reigns\x18\x03 \x03(\v2\x16.tess.logtail.v1.ReignR\x06reigns\x12;\n" +
 	"\n" +
 	"succession\x18\x04 \x01(\v2\x1b.tess.logtail.v1.SuccessionR\n" +
-	"succession\"C\n" +
+	"succession\"`\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb0\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tpaused_at\x18\x04 \x01(\x04R\bpausedAt\"\xb0\x01\n" +
 	"\n" +
 	"Succession\x12\"\n" +
 	"\x02of\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x02of\x12\x16\n" +
@@ -376,12 +401,13 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\vmatchmakers\x18\x03 \x03(\tR\vmatchmakers\x12\x14\n" +
 	"\x05drill\x18\x04 \x01(\bR\x05drill\x12\x17\n" +
 	"\amade_ms\x18\x05 \x01(\x03R\x06madeMs\x12\x15\n" +
-	"\x06led_ms\x18\x06 \x03(\x03R\x05ledMs\"\xae\x01\n" +
+	"\x06led_ms\x18\x06 \x03(\x03R\x05ledMs\"\xde\x01\n" +
 	"\aCommand\x12.\n" +
 	"\x05begin\x18\x01 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05begin\x12\x1a\n" +
 	"\arequire\x18\x02 \x01(\bH\x00R\arequire\x12\x1e\n" +
 	"\tsucceeded\x18\x03 \x01(\bH\x00R\tsucceeded\x12/\n" +
-	"\x05found\x18\x04 \x01(\v2\x17.tess.logtail.v1.LedgerH\x00R\x05foundB\x06\n" +
+	"\x05found\x18\x04 \x01(\v2\x17.tess.logtail.v1.LedgerH\x00R\x05found\x12.\n" +
+	"\x05pause\x18\x05 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05pauseB\x06\n" +
 	"\x04kindB+Z)example.org/tess/internal/control/logtailb\x06proto3"
 
 var (
@@ -410,11 +436,12 @@ var file_internal_control_logtail_ledger_proto_depIdxs = []int32{
 	4, // 2: tess.logtail.v1.Succession.of:type_name -> tess.v1.TailPoint
 	1, // 3: tess.logtail.v1.Command.begin:type_name -> tess.logtail.v1.Reign
 	0, // 4: tess.logtail.v1.Command.found:type_name -> tess.logtail.v1.Ledger
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 5: tess.logtail.v1.Command.pause:type_name -> tess.logtail.v1.Reign
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_logtail_ledger_proto_init() }
@@ -427,6 +454,7 @@ func file_internal_control_logtail_ledger_proto_init() {
 		(*Command_Require)(nil),
 		(*Command_Succeeded)(nil),
 		(*Command_Found)(nil),
+		(*Command_Pause)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

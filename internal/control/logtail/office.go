@@ -39,8 +39,11 @@ type office struct {
 	spreads bool
 	stores  map[string]*store
 
-	refused bool   // some store has had the log of another group, and kept it
-	held    uint64 // as far as may be told
+	refused  bool   // some store has had the log of another group, and kept it
+	held     uint64 // as far as may be told
+	paused   bool   // the log says, or may come to say, that no more is told
+	asked    uint64 // paused_at in the last command of pause
+	inherits bool   // two stores have had every entry of the reign before
 }
 
 type store struct {
@@ -141,6 +144,7 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 		return errOtherLeader
 	}
 	o.store(name).approved = true
+	o.noteKept(s.Kept)
 	return nil
 }
 
@@ -274,7 +278,7 @@ func (o *office) replaced() bool {
 
 // advance returns how far the log may be told.
 func (o *office) advance() uint64 {
-	if o.replaced() {
+	if o.replaced() || o.paused {
 		return o.held
 	}
 	for _, s := range o.stores {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -24,7 +23,6 @@ import (
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
-	"example.org/tess/internal/platform/liveness"
 )
 
 // Options say which stores a restore asks.
@@ -173,8 +171,8 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 	}, err
 }
 
-func (v *survey) client(address string) api.TailClient {
-	return tailClient(v.transport, address, func() string { return v.pass })
+func (v *survey) client(transport http.RoundTripper, address string) api.TailClient {
+	return tailClient(transport, address, func() string { return v.pass })
 }
 
 func (v *survey) learn(d *api.Directory) {
@@ -202,7 +200,7 @@ func (v *survey) ask(ctx context.Context) {
 	var calls sync.WaitGroup
 	for _, n := range v.silent() {
 		calls.Go(func() {
-			standing, err := v.client(n.Address).Look(ctx, &api.TailRequest{Settle: true})
+			standing, err := v.client(v.transport, n.Address).Look(ctx, &api.TailRequest{Settle: true})
 			mu.Lock()
 			defer mu.Unlock()
 			name := standing.GetName()
@@ -272,94 +270,17 @@ func (v *survey) take(ctx context.Context, backup *State, replay Replay) (*Recov
 		errors.New("try again, give --without NAME to do without such a store, or --backup-only to go back to the backup"))...)
 }
 
-func (v *survey) fetch(ctx context.Context, name string, replay Replay, before uint64) (*State, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stuck := liveness.Watch(cancel, liveness.Limit{After: time.Minute, Err: liveness.ErrSilent})
-	defer stuck.Stop()
-	stream, err := v.client(v.at[name]).Fetch(ctx, new(api.TailRequest))
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
-	in := &fetched{sealer: v.sealer, next: func() (*api.TailPart, error) {
-		stuck.Resume()
-		defer stuck.Pause()
-		if !stream.Receive() {
-			return nil, cmp.Or(stuck.Err(), stream.Err(), io.ErrUnexpectedEOF)
+func (v *survey) fetch(ctx context.Context, name string, replay Replay, before uint64) (state *State, err error) {
+	transport := v.dialer.Bulk(api.Role_ROLE_STORE) // a ping would wait behind the log, and give up on a thin link
+	defer transport.CloseIdleConnections()
+	err = download(ctx, v.client(transport, v.at[name]), v.sealer, func(in *fetched) (err error) {
+		s := v.heard[name]
+		if in.standing.GetLast().Compare(s.Last) < 0 {
+			return errors.New("it has less than it had a moment ago")
 		}
-		return stream.Msg(), nil
-	}}
-	head, err := in.next()
-	if err != nil {
-		return nil, err
-	}
-	if in.standing = head.GetStanding(); in.standing.GetLast().Compare(v.heard[name].Last) < 0 {
-		return nil, errors.New("it has less than it had a moment ago")
-	}
-	s := v.heard[name]
-	s.Leader, s.Committed, s.Last = in.standing.Leader, in.standing.Committed, in.standing.Last // which are further, if the grid still runs
-	return replay(in, in.entries, before)
-}
-
-// fetched is a store's state, as a reader, and then its entries.
-type fetched struct {
-	sealer   sealer
-	next     func() (*api.TailPart, error)
-	standing *api.TailStanding
-
-	pieces int
-	piece  []byte
-	ended  bool
-}
-
-func (f *fetched) Read(p []byte) (int, error) {
-	for len(f.piece) == 0 {
-		if f.ended {
-			return 0, io.EOF
-		}
-		part, err := f.next()
-		if f.ended = part.GetEnd(); err == nil && !f.ended {
-			f.pieces++
-			f.piece, err = f.sealer.open(part.State, f.standing.Base, f.pieces)
-		}
-		if err != nil {
-			return 0, err
-		}
-	}
-	n := copy(p, f.piece)
-	f.piece = f.piece[n:]
-	return n, nil
-}
-
-func (f *fetched) entries(yield func([]*replica.Entry, error) bool) {
-	_, err := io.Copy(io.Discard, f) // the state's reader stops before its end is marked
-	for index := f.standing.Base.GetIndex(); err == nil && index < f.standing.Last.GetIndex(); {
-		var run []*replica.Entry
-		if run, err = f.run(index); err == nil && !yield(run, nil) {
-			return
-		}
-		index += uint64(len(run))
-	}
-	if err != nil {
-		yield(nil, err)
-	}
-}
-
-// run reads the next entries after an index.
-func (f *fetched) run(index uint64) (run []*replica.Entry, err error) {
-	part, err := f.next()
-	if len(part.GetEntries()) == 0 {
-		return nil, cmp.Or(err, errUnsealed)
-	}
-	for _, sealed := range part.Entries {
-		index++
-		plain, err := f.sealer.open(sealed.Sealed, f.standing.Base.At(sealed.Term, index), 0)
-		e := new(replica.Entry)
-		if err = cmp.Or(err, proto.Unmarshal(plain, e)); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", index, err)
-		}
-		run = append(run, e)
-	}
-	return run, nil
+		s.Leader, s.Committed, s.Last = in.standing.Leader, in.standing.Committed, in.standing.Last // which are further, if the grid still runs
+		state, err = replay(in, in.entries, before)
+		return err
+	})
+	return state, err
 }

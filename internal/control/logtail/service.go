@@ -40,6 +40,9 @@ type Config struct {
 	Registry *registry.Machine
 	// Upgrade returns once no member that lacks the Machine can ever lead, or with ctx's error.
 	Upgrade func(ctx context.Context) error
+	// MayPause reports whether every member knows Command_Pause.
+	MayPause func() bool
+	Rebuild  Rebuild
 }
 
 // A Service sends the log to the stores while Lead runs, and tells what they have.
@@ -239,6 +242,8 @@ func (s *Service) Lead(ctx context.Context) {
 		return
 	}
 	o := newOffice(&api.TailPoint{Epoch: ledger.Epoch, Group: mark.Group, Term: mark.Term, Run: mark.Run}, ledger, s.Log.Small())
+	_, own := o.reigns()
+	o.paused = own.GetPausedAt() > 0
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -247,12 +252,17 @@ func (s *Service) Lead(ctx context.Context) {
 		s.told.Release()
 		s.office, s.told = nil, nil
 	})
+	sessions.Go(func() { crash.Loop(ctx, func(ctx context.Context) { s.rebuildTold(ctx, o, pass, state.GetCaKey()) }) })
 	type route struct{ name, address string }
 	stops := map[route]context.CancelFunc{}
 	var listed *api.Directory
 	for ticker := time.NewTicker(review); ; {
 		var next *Command
-		d := s.Registry.State().GetDirectory()
+		committed, err := s.Log.Committed(mark.Term)
+		if err != nil {
+			return
+		}
+		d, mayPause := s.Registry.State().GetDirectory(), s.MayPause()
 		s.update(o, func() {
 			s.office = o
 			if spreads := s.Log.FewVoters(); d != listed || spreads != o.spreads {
@@ -264,6 +274,8 @@ func (s *Service) Lead(ctx context.Context) {
 				next = &Command{Kind: &Command_Succeeded{true}}
 			} else if !o.ledger.Required && o.mayRequire() {
 				next = &Command{Kind: &Command_Require{true}}
+			} else if mayPause || o.paused {
+				next = o.pause(committed)
 			}
 		})
 		if d != listed {
@@ -285,7 +297,10 @@ func (s *Service) Lead(ctx context.Context) {
 			}
 		}
 		if next != nil && s.propose(ctx, next) == nil {
-			s.update(o, func() {})
+			if at := next.GetPause().GetPausedAt(); at > 0 {
+				s.Node.Log.Warn("confirming nothing more until enough stores are back", "last_entry", at)
+			}
+			continue
 		}
 		select {
 		case <-ticker.C:

@@ -115,7 +115,14 @@ func (w *world) run() {
 }
 
 // TESS_SIM_SEEDS=1-100000 runs others, and TESS_SIM_TRACE=1 shows each fault.
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { testSeeds(t, false) }
+
+func TestSeedsWithPauses(t *testing.T) {
+	testSeeds(t, true, "a new leader reads the last state that was told")
+}
+
+func testSeeds(t *testing.T, pauses bool, sights ...string) {
+	t.Parallel()
 	first, last := uint64(1), uint64(300)
 	if n, _ := fmt.Sscanf(os.Getenv("TESS_SIM_SEEDS"), "%d-%d", &first, &last); n == 1 {
 		last = first
@@ -136,6 +143,7 @@ func TestSeeds(t *testing.T) {
 				}
 			}()
 			w := newWorld(seed)
+			w.pauses = pauses
 			defer w.trace("end")
 			w.run()
 			for what, n := range w.seen {
@@ -144,10 +152,10 @@ func TestSeeds(t *testing.T) {
 		}()
 	}
 	t.Log(seen)
-	for _, what := range []string{
+	for _, what := range append([]string{
 		"a restored group serves", "a store's disk is old or empty", "a matchmaker's disk is early", "a store is done without", "the backup is further",
 		errOtherHistory.Error(), errRestored.Error(), errOtherLeader.Error(), errOvertaken.Error(),
-	} {
+	}, sights...) {
 		if seen[what] == 0 && last-first >= 100 {
 			t.Errorf("no seed came to this: %s", what)
 		}

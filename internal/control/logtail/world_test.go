@@ -109,6 +109,7 @@ type world struct {
 	told []uint64
 	// exposed says that the promise does not cover another lost disk: the last one has not been made up for.
 	exposed bool
+	pauses  bool // leaders log how far they have told when the stores fail
 	seen    map[string]int
 }
 
@@ -184,6 +185,8 @@ func (w *world) lead(l *leader) {
 		var c *Command
 		if l.office != nil && l.office.maySucceed() {
 			c = &Command{Kind: &Command_Succeeded{true}}
+		} else if w.pauses && l.office != nil && !slices.ContainsFunc(l.log[l.committed:], func(e entry) bool { return e.command != nil }) {
+			c = l.office.pause(l.committed)
 		}
 		l.log = append(l.log, w.entry(l.self.Term, c))
 	case 1:
@@ -216,6 +219,14 @@ func (w *world) lead(l *leader) {
 func (w *world) tell(l *leader) {
 	o := l.office
 	held := min(o.advance(), l.committed)
+	if last := o.lastTold(); w.pauses && last < l.begun && o.source(last) != nil && l.self.Term == l.group.term && l.group == w.real {
+		w.seen["a new leader reads the last state that was told"]++
+		ids := l.group.ids(last)
+		if len(ids) < len(w.told) || !slices.Equal(ids[:len(w.told)], w.told) {
+			panic(fmt.Sprintf("a new leader reads\n%v after\n%v", ids, w.told))
+		}
+		w.told = ids
+	}
 	if held < l.begun-1 {
 		return
 	}

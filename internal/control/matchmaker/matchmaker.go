@@ -4,6 +4,7 @@ package matchmaker
 import (
 	"context"
 	"net/http"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -83,7 +84,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	members := registry.NewService(m.registry, log, m.queue)
 	forward := newForwarder(n, log, m.registry, members.Known)
 	defer forward.transport.CloseIdleConnections()
-	tail := logtail.New(logtail.Config{Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue, members.Known)})
+	told := filepath.Join(n.Dir, toldFolder)
+	_ = os.RemoveAll(told) // after a crash. If it stays, its next use says why
+	tail := logtail.New(logtail.Config{
+		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue, members.Known),
+		MayPause: func() bool { return members.Known(queue.Mended) }, Rebuild: rebuildIn(told, log),
+	})
 	defer tail.Close()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
 		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(onceKept(tail, h), auth.Control, roles...)))

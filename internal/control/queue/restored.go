@@ -89,6 +89,8 @@ func (s *step) restored(c *Restored) {
 			highest = max(highest, h.GetLastAttempt())
 			if h.GetRemoved() {
 				tombstones = append(tombstones, jobObjects(id, key.LastU32()))
+			} else if h.GetDropped() { // only a tombstone sends a store to the destination
+				tombstones = append(tombstones, h.output().GetObject())
 			}
 			return true, nil
 		}))
@@ -107,12 +109,26 @@ func (s *step) restored(c *Restored) {
 			for i, run := range h.GetRuns() {
 				if run.Live() {
 					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Retained: true}
+					if s.startsAnew(t, job, h) { // any other may go on from the saves of forgotten sites, and so is never reused
+						h.Runs[i].Token, h.Runs[i].Personal = run.GetToken(), run.GetPersonal()
+					}
 				}
 			}
 			s.stopAtBackup(t, h)
 			s.settle(t, job, h, waiting)
 		}
 	}
+}
+
+// startsAnew reports whether a job's next attempt takes nothing over from earlier ones.
+func (s *step) startsAnew(t *task, job uint32, h *History) bool {
+	v, err := Read(s.Batch, t.ID)
+	if s.Check(err); err != nil {
+		return false
+	}
+	plan, err := v.Plan(job)
+	s.Check(err)
+	return !NewJob(v.Info, plan, h).Saves && len(v.Info.GetSpec().GetProgram().GetMerge()) == 0
 }
 
 // stopAtBackup ends a job's attempts when they were last known to run, so that nobody is charged for the backup's age.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/bugtest"
@@ -144,5 +145,18 @@ func TestABackupWhoseTimeIsBehindSendsNoVersionBack(t *testing.T) {
 			bugtest.Shows(t, next <= last, "2187, 112: a restore without the stores' log sends the versions back", next)
 		}
 		last = next
+	}
+}
+
+func TestARestoreLeavesDroppedCopiesAtTheirDestination(t *testing.T) {
+	m, info := newMember(t), newInfo("ada", 2)
+	info.Delivery = &Delivery{Destination: "eos", Folder: "skim", DropCopies: true}
+	id := &api.AttemptID{Task: m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).ID, Attempt: 1}
+	m.do(batchCommand(0, bindOp(id, 1), &Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}}))
+	m.do(deliveredCommand(&Advance{Task: id.GetTask(), Number: 1, ReadBack: []uint32{0}}))
+	m.do(&Command{Kind: &Command_Restored{&Restored{Thorough: true}}})
+	log, err := Tombstones(m.db, 0, 100)
+	if m.check(err); log.Prefixes[len(log.Prefixes)-1] != api.AttemptObject(id) {
+		t.Errorf("the stores would no longer look there, after %q", log.Prefixes)
 	}
 }

@@ -4,13 +4,15 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestAJobThatRanAtTheBackupIsReusedAfterARestore(t *testing.T) {
-	reused := func(restored bool) bool {
-		m := newMember(t)
-		task := m.do(submitCommand(&Submit{Info: newInfo("ann", 1), Seal: &Seal{}})).ID
+	reused := func(restored, saves bool) bool {
+		m, info := newMember(t), newInfo("ann", 1)
+		if saves {
+			info.Spec.Program = &api.Program{Checkpoint: "state"}
+		}
+		task := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).ID
 		bind := func() *api.AttemptID {
 			id := &api.AttemptID{Task: task, Attempt: m.job(task, 0).NextAttempt}
 			op := bindOp(id, 1)
@@ -32,6 +34,10 @@ func TestAJobThatRanAtTheBackupIsReusedAfterARestore(t *testing.T) {
 		winner, _ := j.Reusable(nil)
 		return winner != nil
 	}
-	got := [2]bool{reused(false), reused(true)}
-	bugtest.Shows(t, got == [2]bool{true, false}, "2580: the restore forgets its site's token, so its steps run again", got)
+	if !reused(false, false) || !reused(false, true) || !reused(true, false) {
+		t.Error("it is not reused, though all its makers are known")
+	}
+	if reused(true, true) {
+		t.Error("it is reused, though it may have gone on from a save whose maker is forgotten")
+	}
 }

@@ -13,7 +13,8 @@ type Still struct {
 	Serial    uint64 // it reflects all that one with a lower serial does
 
 	r        *Replica
-	snapshot *pebble.Snapshot
+	snapshot pebble.Reader
+	close    func()
 	holders  atomic.Int64
 }
 
@@ -27,12 +28,25 @@ func (r *Replica) Still() (_ *Still, err error) {
 	r.stills.taken++
 	s.snapshot, s.Serial = r.disk.Snapshot(), r.stills.taken
 	r.stills.Unlock()
+	s.close = func() {
+		_ = s.snapshot.Close() // never fails
+		r.users.Done()
+	}
 	s.Hold()
 	if s.Committed, err = r.Committed(s.Term); err != nil {
 		s.Release()
 		return nil, err
 	}
 	return s, nil
+}
+
+// Lend calls hold with a Still of an earlier state, which is older than all others, and returns once all have released it.
+func (r *Replica) Lend(earlier pebble.Reader, index uint64, hold func(*Still)) {
+	released := make(chan struct{})
+	s := &Still{r: r, Term: r.Mark().Term, Committed: index, snapshot: earlier, close: func() { close(released) }}
+	hold(s.Hold())
+	s.Release()
+	<-released
 }
 
 // Hold adds a holder to a Still that has one.
@@ -44,8 +58,7 @@ func (s *Still) Hold() *Still {
 // Release undoes a Hold. s may be nil.
 func (s *Still) Release() {
 	if s != nil && s.holders.Add(-1) == 0 {
-		_ = s.snapshot.Close() // never fails
-		s.r.users.Done()
+		s.close()
 	}
 }
 

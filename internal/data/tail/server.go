@@ -39,6 +39,7 @@ type Server struct {
 	damagedAt atomic.Pointer[time.Time]
 	calls     calls
 	led       atomic.Bool // this process has heard a leader in office
+	kept      atomic.Pointer[api.TailPoint]
 }
 
 // Mount adds the service to a store, which must also call Run.
@@ -102,6 +103,7 @@ func (s *Server) Look(ctx context.Context, req *api.TailRequest) (standing *api.
 	err = s.use(ctx, func(d *Disk) error {
 		standing = s.describe(d.Standing())
 		standing.Led, standing.NowMs, standing.Restarted = led, time.Now().UnixMilli(), !s.led.Load()
+		standing.Kept = s.kept.Load()
 		return nil
 	})
 	return standing, err
@@ -171,7 +173,8 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 			if ack, err = d.Append(batch...); err != nil {
 				return err
 			}
-			if batch[len(batch)-1].Committed != nil {
+			if m := batch[len(batch)-1]; m.Committed != nil {
+				s.kept.Store(m.Kept)
 				s.led.Store(true)
 				if alive := call.work(*call.heard.Load()); !alive.IsZero() {
 					d.Led(alive.UnixMilli())

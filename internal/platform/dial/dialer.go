@@ -104,13 +104,17 @@ func (d *Dialer) Bulk(role api.Role) *http.Transport {
 	}
 }
 
+// Frame is the largest of HTTP/2's frames that either end takes. Only a whole frame counts as a sign of life,
+// so with larger ones a thin link looks silent while it is busiest.
+const Frame = 16 << 10
+
 // Control returns a new HTTP/2 transport, which shares one connection to each server and
 // fails its calls once that server has not answered a ping for about silence.
 func (d *Dialer) Control(role api.Role, silence time.Duration) *http.Transport {
 	t := d.Bulk(role)
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP2(true)
-	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: silence / 3, PingTimeout: silence * 2 / 3, MaxReceiveBufferPerStream: Window}
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: silence / 3, PingTimeout: silence * 2 / 3, MaxReceiveBufferPerStream: Window, MaxReadFrameSize: Frame}
 	t.TLSHandshakeTimeout = min(connectTimeout, 2*silence)
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, silence)

@@ -167,12 +167,12 @@ func (n *Node) controlToken() string {
 	return n.invitation.Token
 }
 
-// Recertify has ca sign this node's certificate anew if it has run out. Call it before Serve. It is for matchmakers, which hold
+// Recertify has ca sign this node's certificate anew if it is not valid now. Call it before Serve. It is for matchmakers, which hold
 // the authority: after a long stop they could not reach each other, and so would never elect the leader that renews certificates.
 func (n *Node) Recertify(ca auth.CA) error {
 	const margin = time.Hour // to elect a leader in
 	c := n.current.Load()
-	if time.Until(c.certificate.Leaf.NotAfter) > margin {
+	if time.Until(c.certificate.Leaf.NotAfter) > margin && !c.premature() {
 		return nil
 	}
 	host, _, err := net.SplitHostPort(n.Address)
@@ -222,8 +222,11 @@ func (c *credentials) stale() bool {
 		ids = append(ids, key.Id)
 	}
 	return !slices.Equal(slices.Compact(ids), c.identity.Grant.Directory.KeyIds) ||
-		time.Until(c.certificate.Leaf.NotAfter) < auth.CertificateLife*2/3
+		time.Until(c.certificate.Leaf.NotAfter) < auth.CertificateLife*2/3 || c.premature()
 }
+
+// premature reports whether the certificate is from a clock so far ahead that it is not valid yet.
+func (c *credentials) premature() bool { return time.Now().Before(c.certificate.Leaf.NotBefore) }
 
 // watch keeps the credentials and directory fresh. It returns an error only when the grid has put this node out.
 func (n *Node) watch(ctx context.Context) error {
@@ -231,7 +234,9 @@ func (n *Node) watch(ctx context.Context) error {
 	for failures := 0; ctx.Err() == nil; {
 		var err error
 		if !joined || n.current.Load().stale() {
-			err = n.join(ctx)
+			if err = n.join(ctx); err == nil && n.current.Load().premature() { // a clock is still wrong
+				err = n.poll(ctx)
+			}
 		} else {
 			err = n.poll(ctx)
 		}

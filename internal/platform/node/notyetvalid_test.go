@@ -10,7 +10,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestACertificateFromAClockThatWasFarAheadIsRenewed(t *testing.T) {
@@ -30,5 +29,7 @@ func TestACertificateFromAClockThatWasFarAheadIsRenewed(t *testing.T) {
 		t.Fatal(err)
 	}
 	held := &credentials{identity: &api.Identity{Grant: grant}, certificate: tls.Certificate{Leaf: leaf}}
-	bugtest.Shows(t, leaf.NotBefore.After(time.Now()) && !held.stale(), "2121: it is kept, though it is not yet valid", leaf.NotBefore)
+	if !held.stale() {
+		t.Errorf("it is kept, though it is valid only from %v", leaf.NotBefore)
+	}
 }

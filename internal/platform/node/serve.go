@@ -96,7 +96,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: time.Minute,
 		IdleTimeout:       5 * time.Minute,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 10000, MaxReceiveBufferPerConnection: dial.Window, MaxReceiveBufferPerStream: dial.Window},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 10000, MaxReceiveBufferPerConnection: dial.Window, MaxReceiveBufferPerStream: dial.Window, MaxReadFrameSize: dial.Frame},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 	}
 	g.Go(func() error { return server.ServeTLS(n.Listener, "", "") })
