@@ -1,14 +1,10 @@
 package stream
 
 import (
-	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,42 +177,14 @@ func (c *conn) unsent() int {
 }
 
 // unread is how many bytes wait at the program's end, if some process has that open.
-func (c *conn) unread() (bytes int64, open bool) {
-	if far, known := socketAt(c.RemoteAddr(), c.LocalAddr()); known && far.Inode != 0 && far.State != unix.BPF_TCP_LISTEN {
+func (c *conn) unread() (bytes int64, open bool) { return c.unreadBy(socketAt, socketInTables) }
+
+func (c *conn) unreadBy(ways ...way) (bytes int64, open bool) {
+	if far, _ := farEnd(c, ways...); far.Inode != 0 && far.State != unix.BPF_TCP_LISTEN {
 		if far.State == unix.BPF_TCP_CLOSE_WAIT {
 			return max(int64(far.Unread)-1, 0), true // as in unsent
 		}
 		return int64(far.Unread), true
-	}
-	if _, answers := socketAt(c.LocalAddr(), c.RemoteAddr()); answers {
-		return 0, false
-	}
-	return c.unreadInTables()
-}
-
-// unreadInTables is unread for a kernel without sock_diag. It walks all the machine's sockets, which takes milliseconds.
-func (c *conn) unreadInTables() (bytes int64, open bool) {
-	const closeWait = "08"
-	theirs, ours := fmt.Sprintf("0100007F:%04X", c.RemoteAddr().(*net.TCPAddr).Port), fmt.Sprintf("0100007F:%04X", c.LocalAddr().(*net.TCPAddr).Port)
-	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
-		f, err := os.Open(table)
-		if err != nil {
-			continue
-		}
-		defer f.Close()
-		for lines := bufio.NewScanner(f); lines.Scan(); {
-			// The fields are number, local address, remote address, state, queues, and later the inode.
-			fields := strings.Fields(lines.Text())
-			if len(fields) < 10 || !strings.HasSuffix(fields[1], theirs) || !strings.HasSuffix(fields[2], ours) || fields[9] == "0" {
-				continue
-			}
-			_, queue, _ := strings.Cut(fields[4], ":")
-			bytes, err = strconv.ParseInt(queue, 16, 64)
-			if fields[3] == closeWait {
-				bytes = max(bytes-1, 0) // as in unsent
-			}
-			return bytes, err == nil
-		}
 	}
 	return 0, false
 }

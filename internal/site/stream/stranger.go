@@ -2,8 +2,10 @@ package stream
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,13 +22,64 @@ func accept(l *net.TCPListener) (*net.TCPConn, error) {
 		if err != nil {
 			return nil, err
 		}
-		// An end that has been closed is gone, or root's. It can read nothing, but its request may tell of a timeout.
-		far, known := socketAt(conn.RemoteAddr(), conn.LocalAddr())
-		if owner, own := int(far.UID), os.Geteuid(); !known || owner == 0 || owner == own || own == 0 && owner == nobody {
+		if isOurs(conn, socketAt, socketInTables) {
 			return conn, nil
 		}
 		conn.Close()
 	}
+}
+
+// A way is one of asking the kernel about the socket that is connected from one address to another.
+type way func(local, peer net.Addr) (_ socketState, known bool)
+
+// isOurs reports false if no way tells. An end that has been closed is gone, or root's. It can read nothing, but its request may tell of a timeout.
+func isOurs(conn net.Conn, ways ...way) bool {
+	far, told := farEnd(conn, ways...)
+	owner, own := int(far.UID), os.Geteuid()
+	return told && (owner == 0 || owner == own || own == 0 && owner == nobody)
+}
+
+// farEnd describes a connection's other end, by the first way that works. It is zero if that end has gone.
+func farEnd(conn net.Conn, ways ...way) (_ socketState, told bool) {
+	for _, ask := range ways {
+		if far, known := ask(conn.RemoteAddr(), conn.LocalAddr()); known {
+			return far, true
+		}
+		if _, works := ask(conn.LocalAddr(), conn.RemoteAddr()); works {
+			return socketState{}, true
+		}
+	}
+	return socketState{}, false
+}
+
+// socketInTables is socketAt for a kernel without sock_diag. It walks all the machine's sockets, which takes milliseconds.
+// Like that, it gives a socket that listens at the address if none is connected from it.
+func socketInTables(local, peer net.Addr) (socket socketState, known bool) {
+	inTable := func(a net.Addr) string {
+		at := a.(*net.TCPAddr)
+		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(at.IP.To4()), at.Port)
+	}
+	from, to := inTable(local), inTable(peer)
+	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
+		text, _ := os.ReadFile(table) // then nothing is known
+		for line := range strings.Lines(string(text)) {
+			// The fields are number, local address, remote address, state, queues, two for timers, owner, timeout and inode.
+			f := strings.Fields(line)
+			if len(f) < 10 || !strings.HasSuffix(f[1], from) {
+				continue
+			}
+			var s socketState
+			if _, err := fmt.Sscanf(f[3]+" "+f[4]+" "+f[7]+" "+f[9], "%x %x:%x %d %d", &s.State, new(uint32), &s.Unread, &s.UID, &s.Inode); err != nil {
+				continue
+			}
+			if connected := strings.HasSuffix(f[2], to); connected && s.Inode != 0 {
+				return s, true
+			} else if connected || s.State == unix.BPF_TCP_LISTEN {
+				socket, known = s, true
+			}
+		}
+	}
+	return socket, known
 }
 
 // socketID and the two messages below are those of sock_diag(7).

@@ -64,8 +64,8 @@ func TestBothWaysOfAskingTheKernelCountUnreadBytes(t *testing.T) {
 	defer tcp.Close()
 	c := &conn{Conn: tcp, tcp: tcp}
 	expect := func(what string, want int64, wantOpen bool) {
-		for _, unread := range []func() (int64, bool){c.unread, c.unreadInTables} {
-			waittest.Until(t, what, func() bool { got, open := unread(); return got == want && open == wantOpen })
+		for _, ask := range []way{socketAt, socketInTables} {
+			waittest.Until(t, what, func() bool { got, open := c.unreadBy(ask); return got == want && open == wantOpen })
 		}
 	}
 	_, err = c.Write(make([]byte, 100))
@@ -77,4 +77,30 @@ func TestBothWaysOfAskingTheKernelCountUnreadBytes(t *testing.T) {
 	expect("the rest to be unread", 60, true)
 	must(program.Close())
 	expect("the end to be closed", 0, false)
+}
+
+func TestAConnectionIsServedOnlyIfSomeWayTellsItsOwner(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	program, err := net.DialTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, l.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer program.Close()
+	conn, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	silent := func(_, _ net.Addr) (socketState, bool) { return socketState{}, false }
+	stranger := func(_, _ net.Addr) (socketState, bool) { return socketState{UID: uint32(os.Geteuid()) + 1}, true }
+	if isOurs(conn, silent) || isOurs(conn, silent, stranger) || !isOurs(conn, silent, socketInTables) {
+		t.Error("only the connection that is known to be this account's may be served")
+	}
+	if far, _ := farEnd(conn, socketInTables); far.Inode == 0 || int(far.UID) != os.Geteuid() {
+		t.Errorf("the tables give %+v", far)
+	}
 }
