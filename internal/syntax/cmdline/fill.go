@@ -9,10 +9,11 @@ import (
 
 // A Value is a placeholder and what it stands for.
 type Value struct {
-	Name  string // with its braces
-	Items []string
-	List  bool // {inputs} and {parts}, which have any number of items
-	File  bool // the items are names that somebody else may have chosen
+	Name   string // with its braces
+	Items  []string
+	List   bool // {inputs} and {parts}, which have any number of items
+	Paired bool // it has an item for each input, so a word takes it side by side with other such lists
+	File   bool // the items are names that somebody else may have chosen
 }
 
 // Text is a placeholder that stands for one text.
@@ -61,10 +62,10 @@ func Fill(words []string, known []Value) ([]string, error) {
 		case list < 0 || strings.ContainsAny(word, " \t\n"):
 			args = append(args, replace(word, false, known, asText))
 		default:
-			for _, item := range known[list].Items {
+			for n, item := range known[list].Items {
 				args = append(args, replace(word, false, known, func(v Value) string {
-					if v.Name == known[list].Name {
-						return item
+					if v.Name == known[list].Name || v.Paired && known[list].Paired {
+						return v.Items[n]
 					}
 					return asText(v)
 				}))

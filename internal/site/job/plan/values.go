@@ -22,7 +22,7 @@ func (p Plan) Files(step int) (from, to int) {
 // friends are those of a step's inputs, given the name by which the program knows each file of Binding.Data.
 func (p Plan) friends(step int, file func(int) string) (values []cmdline.Value) {
 	for k, named := range p.b.GetFriends() {
-		v := cmdline.Value{Name: "{" + named.GetName() + "}", List: !p.Listed.PerInput, File: true}
+		v := cmdline.Value{Name: "{" + named.GetName() + "}", List: !p.Listed.PerInput, Paired: true, File: true}
 		for i, to := p.Files(step); i < to; i += p.Width() {
 			v.Items = append(v.Items, file(i+1+k))
 		}
