@@ -2769,6 +2769,7 @@ type Shown struct {
 	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Env           map[string]string      `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // these are as in SoftwareInfo
 	PythonPath    string                 `protobuf:"bytes,4,opt,name=python_path,json=pythonPath,proto3" json:"python_path,omitempty"`
+	OtherPath     string                 `protobuf:"bytes,5,opt,name=other_path,json=otherPath,proto3" json:"other_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2827,6 +2828,13 @@ func (x *Shown) GetEnv() map[string]string {
 func (x *Shown) GetPythonPath() string {
 	if x != nil {
 		return x.PythonPath
+	}
+	return ""
+}
+
+func (x *Shown) GetOtherPath() string {
+	if x != nil {
+		return x.OtherPath
 	}
 	return ""
 }
@@ -3705,13 +3713,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"by_success\x18\x02 \x01(\bR\tbySuccess\"3\n" +
 	"\tStepRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xc3\x01\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xe2\x01\n" +
 	"\x05Shown\x12\"\n" +
 	"\x04tree\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12)\n" +
 	"\x03env\x18\x03 \x03(\v2\x17.tess.v1.Shown.EnvEntryR\x03env\x12\x1f\n" +
 	"\vpython_path\x18\x04 \x01(\tR\n" +
-	"pythonPath\x1a6\n" +
+	"pythonPath\x12\x1d\n" +
+	"\n" +
+	"other_path\x18\x05 \x01(\tR\totherPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9f\x02\n" +

@@ -9,7 +9,7 @@ const (
 	StepVariable = "TESS_STEP"
 )
 
-// Searched is a key among the Upload.Mentions of software that has been searched for those. Release 0.7 searched none.
+// Searched is a key among the Upload.Mentions of files that have all been searched for those, inside archives too. Release 0.7 never gives it.
 const Searched = "*"
 
 // Withheld is the value of each variable in Binding.Withheld. No language reads it as a number, where one that is unset would often be 0.

@@ -27,7 +27,7 @@ func CheckSoftwarePaths(at, python string) error {
 	if python == "" {
 		return softwarepath.Check(at)
 	}
-	if strings.HasPrefix(at+"/", python+"/") || strings.HasPrefix(python, at+"/") {
+	if overlap(at, python) {
 		return fmt.Errorf("software cannot be shown at %s, since its Python is at %s", at, python)
 	}
 	return cmp.Or(softwarepath.Check(at), softwarepath.Check(python))
@@ -43,3 +43,15 @@ func (u *Upload) ContentHash() []byte {
 	}
 	return u.GetManifest().GetNote()
 }
+
+// CheckOtherPath refuses a second path for software if jobs could not be shown it there too.
+func CheckOtherPath(s *SoftwareInfo, other string) error {
+	for _, at := range []string{s.GetPath(), s.GetPythonPath()} {
+		if at != "" && overlap(at, other) {
+			return fmt.Errorf("software cannot be shown at both %s and %.200q", at, other)
+		}
+	}
+	return softwarepath.Check(other)
+}
+
+func overlap(a, b string) bool { return strings.HasPrefix(a+"/", b+"/") || strings.HasPrefix(b, a+"/") }

@@ -348,6 +348,7 @@ type SoftwareInfo struct {
 	Owner         string                 `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	AddedMs       int64                  `protobuf:"varint,10,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
 	PythonPath    string                 `protobuf:"bytes,11,opt,name=python_path,json=pythonPath,proto3" json:"python_path,omitempty"` // where jobs see the tree's PythonFolder, if it has one
+	OtherPath     string                 `protobuf:"bytes,12,opt,name=other_path,json=otherPath,proto3" json:"other_path,omitempty"`    // where jobs see it too: a link gave its folder that name as well, and its files use it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *SoftwareInfo) GetAddedMs() int64 {
 func (x *SoftwareInfo) GetPythonPath() string {
 	if x != nil {
 		return x.PythonPath
+	}
+	return ""
+}
+
+func (x *SoftwareInfo) GetOtherPath() string {
+	if x != nil {
+		return x.OtherPath
 	}
 	return ""
 }
@@ -623,7 +631,7 @@ const file_api_software_proto_rawDesc = "" +
 	"\x12AddSoftwareRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\bsoftware\x18\x02 \x01(\v2\x15.tess.v1.SoftwareInfoR\bsoftware\x12#\n" +
-	"\x04tree\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x04tree\"\xe6\x02\n" +
+	"\x04tree\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x04tree\"\x85\x03\n" +
 	"\fSoftwareInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -637,7 +645,9 @@ const file_api_software_proto_rawDesc = "" +
 	"\badded_ms\x18\n" +
 	" \x01(\x03R\aaddedMs\x12\x1f\n" +
 	"\vpython_path\x18\v \x01(\tR\n" +
-	"pythonPath\x1a6\n" +
+	"pythonPath\x12\x1d\n" +
+	"\n" +
+	"other_path\x18\f \x01(\tR\totherPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +

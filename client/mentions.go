@@ -4,18 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/data/mention"
 )
-
-// mentionsBlock is how much of a file is searched at once.
-const mentionsBlock = 1 << 20
 
 // mentions returns the Upload.Mentions of a task's sent files. The tree may be nil.
 func (t *tree) mentions(ctx context.Context, spec *api.TaskSpec) (found map[string]string, err error) {
@@ -25,30 +21,37 @@ func (t *tree) mentions(ctx context.Context, spec *api.TaskSpec) (found map[stri
 	return t.search(ctx)
 }
 
-func (t *tree) search(ctx context.Context) (found map[string]string, err error) {
-	const overlap = 64 // which is longer than any name
-	found, buffer := map[string]string{}, make([]byte, mentionsBlock+overlap)
+// search returns the Upload.Mentions of a tree, with an entry too for each of the other texts that a file holds.
+func (t *tree) search(ctx context.Context, others ...string) (map[string]string, error) {
+	found, texts := map[string]string{api.Searched: "."}, append([]string{api.TaskVariable, api.JobVariable, api.StepVariable}, others...)
 	for _, file := range slices.Sorted(maps.Keys(t.entries)) {
-		if !t.entries[file].IsFile() || err != nil {
+		if !t.entries[file].IsFile() {
 			continue
 		}
-		err = t.entries[file].Read(func(r filetree.Contents) error {
-			for at := int64(0); ; at += mentionsBlock {
-				n, err := r.ReadAt(buffer, at)
-				for _, name := range []string{api.TaskVariable, api.JobVariable, api.StepVariable} {
-					if found[name] == "" && bytes.Contains(buffer[:n], []byte(name)) {
-						found[name] = mentioned(file)
-					}
-				}
-				if errors.Is(err, io.EOF) {
-					return nil
-				} else if err := cmp.Or(err, ctx.Err()); err != nil {
-					return err
-				}
+		var held map[string]bool
+		if err := t.entries[file].Read(func(r filetree.Contents) (err error) {
+			held, err = mention.Find(ctx, r, texts...)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		for text := range held {
+			if text == mention.Sealed {
+				delete(found, api.Searched)
+			} else {
+				found[text] = cmp.Or(found[text], mentioned(file))
 			}
-		})
+		}
 	}
-	return found, err
+	return found, nil
+}
+
+// addMentions adds those of a bundle's other files.
+func addMentions(all, others map[string]string) {
+	searched := all[api.Searched] != "" && others[api.Searched] != ""
+	if maps.Copy(all, others); !searched {
+		delete(all, api.Searched)
+	}
 }
 
 // mentioned is a file's name as a message can hold it.

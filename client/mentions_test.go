@@ -11,6 +11,7 @@ import (
 
 func TestANameIsFoundWhereverItLiesInAFile(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "ana")
+	const mentionsBlock = 1 << 20
 	for _, at := range []int{0, mentionsBlock - 4, mentionsBlock + 60, 2 * mentionsBlock} {
 		if err := os.WriteFile(file, append(make([]byte, at), api.JobVariable...), 0o644); err != nil {
 			t.Fatal(err)
@@ -20,7 +21,7 @@ func TestANameIsFoundWhereverItLiesInAFile(t *testing.T) {
 			t.Fatal(err)
 		}
 		got, err := local.bundle.mentions(t.Context(), &api.TaskSpec{Reuse: true})
-		if err != nil || !maps.Equal(got, map[string]string{api.JobVariable: "ana"}) {
+		if err != nil || !maps.Equal(got, map[string]string{api.JobVariable: "ana", api.Searched: "."}) {
 			t.Errorf("at byte %d: %v, %v", at, got, err)
 		}
 	}

@@ -270,7 +270,7 @@ func (c *Client) layOver(ctx context.Context, req *api.ControlRequest, sent *sen
 		return nil, err
 	}
 	if sent.base != nil && sent.spec.GetReuse() { // whose other files are not here to be read
-		maps.Copy(req.Bundle.Mentions, sent.mentions)
+		addMentions(req.Bundle.Mentions, sent.mentions)
 	}
 	req.LaidOver = &sent.object
 	resp, err := c.control(ctx, req)

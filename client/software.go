@@ -36,11 +36,10 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 	if err != nil {
 		return nil, err
 	}
-	mentions, err := t.search(ctx)
+	mentions, err := t.searchSoftware(ctx, dir, info)
 	if err != nil {
 		return nil, err
 	}
-	mentions[api.Searched] = "."
 	info.Name, info.Private = name, o.Private
 	added := &AddedSoftware{}
 	s := &sending{Client: c, private: o.Private, progress: o.Progress}
@@ -90,6 +89,33 @@ func readSoftware(ctx context.Context, dir string, o SoftwareOptions) (*tree, *a
 	info.Files, info.Bytes = uint64(len(t.entries)), t.bytes
 	info.Arch, _ = t.arch()
 	return t, info, nil
+}
+
+// searchSoftware is search. If a link gives the software's folder another path, which its files name, it has jobs see it there too.
+func (t *tree) searchSoftware(ctx context.Context, dir string, info *api.SoftwareInfo) (map[string]string, error) {
+	typed, err := localpath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	other, err := filepath.EvalSymlinks(typed)
+	if err != nil {
+		return nil, err
+	}
+	if shown, _ := filepath.EvalSymlinks(info.GetPath()); shown != other { // it was built for somewhere else
+		return t.search(ctx)
+	}
+	if other == info.GetPath() {
+		other = typed
+	}
+	if api.CheckOtherPath(info, other) != nil {
+		return t.search(ctx)
+	}
+	found, err := t.search(ctx, other)
+	if found[other] != "" {
+		info.OtherPath = other
+		delete(found, other)
+	}
+	return found, err
 }
 
 func softwareLimits() filetree.Limits {

@@ -6,8 +6,12 @@
 
 **Cause.** The number is withheld unless something names it, and only the command and the sent files were searched.
 
-**Fix.** `tess software add` searches too. A job is told its number, and reuses only jobs of that number, unless its software is known not to name it. An image is compressed, so its jobs are always told. A name that a program builds as it runs is still not found, nor is one in a site's own folders.
+**Fix.** `tess software add` searches too. A job is told its number, and reuses only jobs of that number, unless its software is known not to name it. An image is compressed, so its jobs are always told.
 
-**Test.** `TestSoftwareThatReadsItsJobsNumberIsToldIt`.
+The pilot searches those of the site's files that a run has looked up, but for files over 64 MiB that are not programs. If one names the number, the step runs again with it, and the job is never reused. An untraced job beside a `--mount` is always told.
 
-**Cost.** Adding software reads it once more. Tasks with an image, or with software that an earlier release added, reuse less when their files fall into other jobs.
+**Still open.** A name that a program builds as it runs is not found. No system call shows that a variable is read. To tell every job its number would make a later task reuse another number's result in silence, where most languages now fail on the withheld text. To reuse only jobs of the same number would break the promise that files may fall into other jobs.
+
+**Test.** `TestSoftwareThatReadsItsJobsNumberIsToldIt` and `TestASitesProgramIsToldItsJobsNumberWithReuse`, whose last part is expected to fail.
+
+**Cost.** A pilot reads each such file of the site's once. Adding software reads it once more. Tasks with an image, or with software that an earlier release added, reuse less when their files fall into other jobs.

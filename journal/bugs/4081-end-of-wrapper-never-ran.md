@@ -13,3 +13,5 @@ I rejected trying the wrapper once and staying up if it did nothing, since its l
 **Test.** `TestWhatAWrapperDoesAfterAProgramThatStaysUpIsDoneForEachStep`.
 
 **Cost.** A program behind any other wrapper, such as `timeout`, is started for each step.
+
+A wrapper now also fails as it does without `--stay-up`. `trap 'kill 0' EXIT` kills its own shell, and `{ sleep 1000 & prog; } | tee log` waits for `sleep`. Release 0.7.0 ran both only because it never let them end. To excuse the first would hide a failed last line, and to cut the second short would lose what a background process prints. `TestAWrapperEndsAsItDoesWithoutStayingUp` has the forms that work.

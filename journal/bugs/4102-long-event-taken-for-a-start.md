@@ -11,3 +11,5 @@
 **Test.** `TestALongFirstEventIsNotTakenForAStart`, expected to fail.
 
 **Cost.** None.
+
+**Why no rule serves both.** Take a program that works for one interval before it first looks at its flag, and one that spends that interval starting. Each catches the signal at once, uses a core throughout, answers after the interval, and leaves a changed state. The pilot cannot read that state. If it asks at the first interval, the second never advances. If it asks later, the first works for two.

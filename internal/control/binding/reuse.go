@@ -57,7 +57,7 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 }
 
 // withheld lists the numbers that a job with --reuse is not told, because nothing that it brings asks for them.
-// So a program that tess cannot read, such as a site's, cannot make a step depend on them unseen.
+// The pilot searches the site's own files.
 func withheld(info *queue.Info, job *queue.Job, b *api.Binding, all brought) (names []string) {
 	sent := info.GetSpec().GetBundle().GetMentions()
 	if !info.Reuses() || sent[api.TaskVariable] != "" { // which reuses nothing
@@ -68,7 +68,7 @@ func withheld(info *queue.Info, job *queue.Job, b *api.Binding, all brought) (na
 	namesJob := func(word string) bool {
 		return strings.Contains(word, api.JobVariable) || strings.Contains(word, api.StepVariable)
 	}
-	if len(job.Files) == 0 || all.mayReadJob || sent[api.JobVariable]+sent[api.StepVariable] != "" || slices.ContainsFunc(words, namesJob) {
+	if len(job.Files) == 0 || all.mayReadJob || slices.ContainsFunc(words, namesJob) {
 		return []string{api.TaskVariable}
 	}
 	return []string{api.TaskVariable, api.JobVariable}

@@ -13,6 +13,9 @@ func CheckSoftware(s *api.SoftwareInfo) error {
 	if CheckDatasetName(s.GetName()) != nil {
 		return invalid("%.200q cannot name software: use up to %d letters, digits and _ . : + = -", s.GetName(), maxName)
 	}
+	if err := api.CheckOtherPath(s, s.GetOtherPath()); err != nil && s.GetOtherPath() != "" {
+		return invalid("%v", err)
+	}
 	if err := api.CheckSoftwarePaths(s.GetPath(), s.GetPythonPath()); err != nil {
 		return invalid("%v", err)
 	}

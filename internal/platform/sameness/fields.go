@@ -63,7 +63,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 			"yield_after_s race give_way reuse",
 	},
 	"AttemptID":   {told: "job", held: "task", ignored: "attempt piece handout"},
-	"Shown":       {always: "path env python_path", held: "tree"}, // by its content
+	"Shown":       {always: "path env python_path other_path", held: "tree"}, // by its content
 	"NamedInputs": {always: "name inputs"},
 	"Seeds":       {always: "key first"},
 	"Input":       {always: "file packs", ignored: "capability"},

@@ -97,5 +97,5 @@ func (s *setup) inImage(box *workdir.Box, cmd sandbox.Command) (sandbox.Command,
 	if !s.hasImage() {
 		return cmd, nil
 	}
-	return unlessSilent(s, "the image at "+s.image.Root, func() (sandbox.Command, error) { return s.image.Wrap(box, cmd), nil }, nil)
+	return unlessSilent(s, "the image at "+s.image.Root, func() (sandbox.Command, error) { return s.image.Wrap(box, cmd) }, nil)
 }

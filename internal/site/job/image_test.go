@@ -19,7 +19,7 @@ for tool in sh cat sleep ls; do
 done
 echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16 TMPDIR=/scratch' > tree/.singularity.d/env/90-environment.sh
 apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .
-tar -C tree --exclude .singularity.d -cf bare.tar .`
+tar -C tree --exclude .singularity.d -cf bare.tar .; tar -C tree -cf partial.tar .`
 
 func TestImagesWithRealApptainer(t *testing.T) {
 	apptainer, err := exec.LookPath("apptainer")
@@ -40,7 +40,7 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
 		t.Skip(err)
 	}
-	for _, name := range []string{"image.sif", "bare.tar"} {
+	for _, name := range []string{"image.sif", "bare.tar", "partial.tar"} {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		must(t, err)
 		b := shell(`for d in /tmp /var/tmp /dev/shm $TMPDIR; do echo $d >$d/x; cat $d/x; done`)
@@ -50,6 +50,11 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		stays.Image = b.GetImage()
 		m.run(stays).gives(map[string]string{"out": "1\n2\n"})
 	}
+	partial, err := os.ReadFile(dir + "/partial.tar")
+	must(t, err)
+	told := shell("echo $FROM_IMAGE $MINE $TESS_JOB $TMPDIR")
+	told.Image, told.Program.Env = m.input("partial.tar", string(partial)), map[string]string{"MINE": "kept"}
+	m.run(told).gives(map[string]string{"stdout": "yes kept 3 /job/tmp\n"})
 	for _, name := range []string{"image.sif", "image.tar"} {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		must(t, err)

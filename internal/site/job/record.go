@@ -61,6 +61,7 @@ const folderLook = 10 * time.Second
 
 // record is what may speak against one run. Nothing in it is ever cleared.
 type record struct {
+	ctx     context.Context
 	a       *Attempt
 	disk    *diskRecord
 	checked *time.Time // when its work was last taken, or it began
@@ -68,7 +69,7 @@ type record struct {
 
 // startRecord begins the record of a run, which lasts until ctx ends.
 func (a *Attempt) startRecord(ctx context.Context) record {
-	return record{a, a.runner.disk.watch(ctx, a.box), new(time.Now())}
+	return record{ctx, a, a.runner.disk.watch(ctx, a.box), new(time.Now())}
 }
 
 // spoilt returns why the run cannot be trusted, as far as that is known at little cost.
@@ -92,15 +93,13 @@ func (r record) check(failed bool) error {
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
 	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
-		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
+		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.checkNumber(), r.leftRead(failed))
 }
 
-// missedNames fails an untraced run if its sandbox lacks a name that the machine has gained. Some folders gain names
-// all the time, so after a few attempts a job does with the folder as it was when the sandbox was built.
+// missedNames fails an untraced run if its sandbox lacks a name that the machine has gained.
 func (r record) missedNames() error {
-	const few = 3
-	box, id := r.a.box, r.a.b.GetId()
-	if box.Traces() || cmp.Or(uint32(id.GetHandout()), id.GetAttempt()) > few { // a handout goes by its ticket's number
+	box := r.a.box
+	if box.Traces() {
 		return nil
 	}
 	_, err := unlessSilent(r.a.setup, "the folders that it shows to jobs", func() (bool, error) { return true, box.Gained() }, nil)

@@ -89,6 +89,9 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		a.runner.debuggers.prepare(a.box, a.b, a.stderr)
 		a.box.NotesSystem = a.reusing.notesSystem()
 	}
+	if a.plan.WithholdsJob() && !a.box.Traces() && a.box.ShowsSite() { // nobody would see which programs it runs
+		return ending{}, errNeedsNumber
+	}
 	a.progress.Untraced = a.progress.Untraced || !a.box.Traces()
 	record := a.startRecord(ctx)
 	w, err := a.newWatch(saveAfter, record)
@@ -111,6 +114,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 			kill(cmp.Or(a.inputs.Failure(), err)) // a spoilt run is not to blame for what it went on to do
 		}
 	})
+	watching.Go(func() { a.watchMounts(w.done, kill) })
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	result, err := carryOut(ctx, sandbox.Command{
 		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Until: until,

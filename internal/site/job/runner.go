@@ -73,6 +73,7 @@ type Runner struct {
 	disk      diskWatch
 	debuggers debuggers
 	silences  silences
+	searched  searched
 	cfg       Config
 	streams   stream.Server
 	store     *local.Store

@@ -99,6 +99,9 @@ func (s *setup) bringSoftware(ctx context.Context) (err error) {
 		return err
 	}
 	s.tenant.Software = map[string]string{s.b.GetSoftware().GetPath(): software.Path}
+	if at := s.b.GetSoftware().GetOtherPath(); at != "" {
+		s.tenant.Software[at] = software.Path
+	}
 	if at := s.b.GetSoftware().GetPythonPath(); at != "" {
 		isPython := func(f filetree.File) bool { return f.Name == api.PythonFolder && f.Kind == filetree.Entry_KIND_FOLDER }
 		if software.Tree == nil || !slices.ContainsFunc(software.Tree.Files, isPython) { // a link would show what it leads to on this machine

@@ -77,3 +77,24 @@ func TestWhatAWrapperDoesAfterAProgramThatStaysUpIsDoneForEachStep(t *testing.T)
 		}
 	}
 }
+
+func TestAWrapperEndsAsItDoesWithoutStayingUp(t *testing.T) {
+	m := newMachine(t)
+	for wrapper, want := range map[string]api.Outcome{
+		`sh loop; exit $?`: api.Outcome_OUTCOME_SUCCEEDED,
+		`{ sleep 600 & sh loop; kill $!; } | tee /dev/null`:     api.Outcome_OUTCOME_SUCCEEDED,
+		`trap 'trap "" TERM; kill 0' EXIT; sleep 600 & sh loop`: api.Outcome_OUTCOME_SUCCEEDED,
+		`trap 'kill 0' EXIT; sh loop`:                           failed, // the shell kills itself too
+	} {
+		for _, stays := range []bool{true, false} {
+			b, loop := staying(m, "echo >out"), "echo >out"
+			if b.Program.StayUp = stays; stays {
+				loop = b.Program.Command[2]
+			}
+			b.Bundle, b.Program.Command[2] = m.bundle(map[string]string{"loop": loop}), wrapper
+			if o := m.run(b); o.GetOutcome() != want {
+				t.Errorf("%q, staying up %t: %v", wrapper, stays, o.Report)
+			}
+		}
+	}
+}

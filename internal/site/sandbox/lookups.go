@@ -30,6 +30,11 @@ func (c *Sandbox) siteFolders() (folders []string) {
 	return append(folders, c.owner.shared...)
 }
 
+// SiteMounts are the folders that the site shows to the sandbox's programs, as the pilot knows them.
+func (c *Sandbox) SiteMounts() []string {
+	return slices.AppendSeq(slices.Clone(c.owner.shared), maps.Values(c.tenant.Mounts))
+}
+
 // ShowsSite reports whether the site has chosen any folders to show.
 func (c *Sandbox) ShowsSite() bool { return len(c.owner.shared) > 0 }
 

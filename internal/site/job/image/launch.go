@@ -48,7 +48,7 @@ func (l Launcher) CheckEnv() error {
 }
 
 // Wrap returns the command that runs cmd in the image. Apptainer passes on the environment, signals and the exit code.
-func (l Launcher) Wrap(box *workdir.Box, cmd sandbox.Command) sandbox.Command {
+func (l Launcher) Wrap(box *workdir.Box, cmd sandbox.Command) (sandbox.Command, error) {
 	image := l.Binding.GetProgram().GetImagePath()
 	if image == "" {
 		image = box.Image()
@@ -62,12 +62,18 @@ func (l Launcher) Wrap(box *workdir.Box, cmd sandbox.Command) sandbox.Command {
 		}
 		args = append(args, "--bind", path)
 	}
-	if l.Binding.GetNeeds().WantsGPUs() && isVacant(l.Root, "/.singularity.d/env") { // a plain tree sets no variables
+	scripts, err := l.completeScripts(box)
+	if err != nil {
+		return cmd, err
+	} else if scripts != "" {
+		args = append(args, "--bind", box.Inside(scripts)+":"+scriptFolder)
+	}
+	if l.Binding.GetNeeds().WantsGPUs() && (scripts != "" || isVacant(l.Root, scriptFolder)) { // a plain tree sets no variables
 		cmd.Env = append([]string{"LD_LIBRARY_PATH=" + lentLibraries}, cmd.Env...)
 	}
 	cmd.Env = append(slices.Clone(cmd.Env), l.imageEnv(box, cmd)...)
 	cmd.Args, cmd.Contained = slices.Concat(args, []string{image}, cmd.Args), true
-	return cmd
+	return cmd, nil
 }
 
 // binds picks what a program in an image gets of the paths that its sandbox shows, of which the first is the job's own.
@@ -76,7 +82,7 @@ func (l Launcher) binds(shown []string) []string {
 	software := l.Binding.GetSoftware()
 	return slices.DeleteFunc(slices.Clone(shown), func(path string) bool {
 		asked := path == shown[0] || strings.HasPrefix(path, Repositories) || strings.HasPrefix(path, gpu.Driver+"/") ||
-			path == software.GetPath() || path == software.GetPythonPath()
+			path == software.GetPath() || path == software.GetPythonPath() || path == software.GetOtherPath()
 		return !asked && !isVacant(l.Root, path)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -18,14 +19,15 @@ import (
 type Plan struct {
 	b      *api.Binding
 	Words  []string
-	Listed api.Steps // the steps of the binding's inputs
-	base   int       // the job's number for the first of those
+	Listed api.Steps    // the steps of the binding's inputs
+	base   int          // the job's number for the first of those
+	told   *atomic.Bool // see TellJob
 }
 
 // New reads a binding.
 func New(b *api.Binding) Plan {
 	return Plan{
-		b: b, Words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()),
+		b: b, told: new(atomic.Bool), Words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()),
 		Listed: api.StepsOf(b.GetProgram(), b.GetArgs(), inputSizes(b)), base: int(b.GetPiece().GetFirstInputStep()),
 	}
 }
@@ -88,7 +90,7 @@ func (p Plan) slice(step int) cmdline.Value {
 
 // files is a step's {input} or {inputs}, given the name by which the program knows each file of Binding.Data.
 func (p Plan) files(step int, input func(int) string) cmdline.Value {
-	files := cmdline.Value{Name: "{inputs}", List: true, File: true}
+	files := cmdline.Value{Name: "{inputs}", List: true, Paired: true, File: true}
 	if p.Listed.PerInput {
 		files = cmdline.Value{Name: "{input}", File: true}
 	}

@@ -78,8 +78,20 @@ func ForResident(env []string) []string {
 
 // ResidentJob is the job's number as a program that stays up is told it, which is -1 if that is withheld.
 func (p Plan) ResidentJob() int64 {
-	if slices.Contains(p.b.GetWithheld(), api.JobVariable) {
+	if p.WithholdsJob() {
 		return -1
 	}
 	return int64(p.b.GetId().GetJob())
+}
+
+// WithholdsJob reports whether programs are not told the job's number.
+func (p Plan) WithholdsJob() bool {
+	return slices.Contains(p.b.GetWithheld(), api.JobVariable) && !p.told.Load()
+}
+
+// TellJob ends that, and returns an environment with the number in it.
+func (p Plan) TellJob(env []string) []string {
+	p.told.Store(true)
+	env = slices.DeleteFunc(slices.Clone(env), func(setting string) bool { return setting == api.JobVariable+"="+api.Withheld })
+	return append(env, fmt.Sprint(api.JobVariable, "=", p.b.GetId().GetJob()))
 }
