@@ -60,14 +60,14 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 		held: "bundle image " + // by their content
 			"user withheld", // package reuse has rules for these
 		ignored: "output_capability checkpoint_capability resume piece tries may_skip confirmed await_stores staged_columns " +
-			"yield_after_s race give_way reuse",
+			"yield_after_s race fork give_way reuse",
 	},
 	"AttemptID":   {told: "job", held: "task", ignored: "attempt piece handout"},
 	"Shown":       {always: "path env python_path other_path", held: "tree"}, // by its content
 	"NamedInputs": {always: "name inputs"},
 	"Seeds":       {always: "key first"},
 	"Input":       {always: "file packs", ignored: "capability"},
-	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions"},
+	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions paths_at"},
 }
 
 // classOf also reports whether the field is listed.
