@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,8 @@ const (
 	// membersPath is a probe. It takes a cache's list of members as an api.Directory, and answers with the newer of two.
 	membersPath    = "/v1/members"
 	maxMembersSize = 1 << 20
+	// padHeader asks for an answer that fills the largest packet, since a way with a wrong MTU carries only small ones.
+	padHeader, padLen = "Tess-Pad", 10_000
 )
 
 // peer is what probes have shown of another member. It is guarded by members.mu.
@@ -71,9 +74,10 @@ func (m *members) watch(ctx context.Context, name string, p *peer) {
 			return
 		}
 		wait := max(m.node.Directory().Lease()/2, minProbeWait, min(slowFactor*p.slowest, time.Minute))
+		doubted := p.doubted
 		m.mu.Unlock()
 		patience, began := cacheclient.Patience(m.node.Directory()), time.Now()
-		err := m.exchange(ctx, list.Node(name).GetAddress(), list, wait)
+		err := m.exchange(ctx, list.Node(name).GetAddress(), list, wait, doubted)
 		if ctx.Err() != nil {
 			return
 		}
@@ -118,7 +122,7 @@ func (m *members) unanswered() bool {
 	return len(m.peers) > 0
 }
 
-func (m *members) exchange(ctx context.Context, address string, list *api.Directory, wait time.Duration) error {
+func (m *members) exchange(ctx context.Context, address string, list *api.Directory, wait time.Duration, padded bool) error {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	body, err := proto.Marshal(list)
@@ -129,7 +133,9 @@ func (m *members) exchange(ctx context.Context, address string, list *api.Direct
 	if err != nil {
 		return err
 	}
-	m.writeNote(req.Header)
+	if m.writeNote(req.Header); padded {
+		req.Header.Set(padHeader, "1")
+	}
 	resp, err := m.client.Do(req)
 	if err != nil {
 		return err
@@ -171,6 +177,9 @@ func (m *members) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil || m.unfit() {
 		http.Error(w, "the cache has stepped aside", http.StatusInsufficientStorage)
 		return
+	}
+	if r.Header.Get(padHeader) != "" {
+		w.Header().Set(padHeader, strings.Repeat("X", padLen)) // a letter that HTTP/2 does not compress
 	}
 	_, _ = w.Write(body) // a caller that has gone will ask again
 }

@@ -11,6 +11,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -156,4 +158,32 @@ func TestASlowLenderIsPassedByUnlessOnlyItHasTheFile(t *testing.T) {
 	l.origins[0].answer(func(context.Context, content.Request, *content.Sender) error { return content.ErrUnavailable })
 	l.order(lost)
 	waittest.Until(t, "the lender sends that", l.planner.knows(lost, content.AllParts))
+}
+
+// A narrowWay carries nothing more once it has lost a large packet.
+type narrowWay struct {
+	net.Conn
+	on, lost *atomic.Bool
+}
+
+func (w narrowWay) Write(p []byte) (int, error) {
+	if w.lost.Load() || w.on.Load() && len(p) > 1400 {
+		w.lost.Store(true)
+		return len(p), nil
+	}
+	return w.Conn.Write(p)
+}
+
+func TestACacheThatLosesItsLargePacketsIsTakenOver(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 2, 1<<30)
+	sick, sound, on := r.caches["c0"], r.caches["c1"], new(atomic.Bool)
+	sick.wrap.Store(new(func(conn net.Conn) net.Conn { return narrowWay{conn, on, new(atomic.Bool)} }))
+	view := sound.members.current()
+	probes := newMembers(sound.node, dial.WithToken(sound.node.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return sound.node.Token(auth.Data) }), sound.unfit)
+	must(t, probes.exchange(t.Context(), sick.node.Address, view.list, time.Minute, true))
+	on.Store(true)
+	p := &peer{doubted: true}
+	probes.peers["c0"] = p
+	go probes.watch(t.Context(), "c0", p)
+	waittest.Until(t, "it is taken over", func() bool { return len(probes.matching(present)) == 0 })
 }
