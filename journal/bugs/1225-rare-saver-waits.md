@@ -10,4 +10,7 @@
 
 **Test.** `TestAJobOfLongStepsWaitsNoLongerForPendingSteadyPilots`. An older test that demanded the long wait now demands 20 leases.
 
+**Later.** That left such a job on the reclaimable machine for good, which weakened P6. It now gets a steady machine once one is idle, as a job that cannot save does: by a race, or by a move if it saves when it is asked
+(`TestAJobOfRareSavesTakesASteadyMachineOnceOneIsIdle`, `TestARacerOfLongStepsGoesOnAloneOnASteadyMachine`).
+
 **Cost.** Such a job may run on a reclaimable machine sooner, where a reclaim costs it one long step.

@@ -71,17 +71,26 @@ func (a *attempt) race(older *attempt) {
 	}
 }
 
-// stopDependant is for an attempt that will not finish. A racer's saves are not the job's own, so it goes on alone only if it had none to make.
+// stopDependant is for an attempt that will not finish. A racer's saves are not the job's own, so it goes on alone only if it had none to make, or shelters the job.
 // Otherwise it leaves, and the job resumes as an ordinary attempt: from the racer's save if that is shown to be ahead, and else from a's, to be raced again from the other.
 func (r races) stopDependant(a *attempt) {
 	switch racer := a.rival; {
 	case racer == nil || racer.id.Attempt < a.id.Attempt || !r.wouldSave(racer):
+	case !racer.outlasted && r.shelters(racer, a):
 	case racer.outlasted, racer.leads(a) && (racer.usage.GetNextStep() > a.usage.GetNextStep() || !r.resumedFork(racer)):
 		r.displace(racer)
 		racer.outlasted = true
 	default:
 		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, which resumes from its last save")
 	}
+}
+
+// shelters reports whether a racer of long steps is on a steady machine, and not behind its rival. Stopping it could lose hours, and its saves count by their steps.
+func (r races) shelters(racer, rival *attempt) bool {
+	const longStepLeases = 5
+	m, next := racer.pilot.request.GetMachine(), max(racer.usage.GetNextStep(), racer.racesFrom)
+	return !racer.task.Checkpoints && !m.GetReclaimable() && slices.Contains(m.GetTags(), api.MendedTag) &&
+		next >= rival.usage.GetNextStep() && racer.usage.GetWallS() > longStepLeases*r.lease()*float64(next+1-racer.racesFrom)
 }
 
 // resumedFork reports whether a racer began from an earlier racer's save, which may have been far behind.

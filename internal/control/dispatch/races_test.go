@@ -215,3 +215,15 @@ func TestAfterARaceAJobIsToldOfBothSaves(t *testing.T) {
 		t.Fatalf("the racer had %v, and then the binding is %v", b.Race, next)
 	}
 }
+
+func TestARacerOfLongStepsGoesOnAloneOnASteadyMachine(t *testing.T) {
+	s := straggleIn(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3)
+	fast, b := s.race()
+	req := holding(b)
+	req.Held[0].Usage = &api.Usage{WallS: 1000, NextStep: 1}
+	fast.sync(req)
+	s.fallSilent()
+	fast.until("the first has ended", req, func(*api.SyncResponse) bool { return !s.runs()[0].Live() })
+	fast.succeed(b, "a", "b")
+	s.expectCommitted(s.task, b.Id.Attempt)
+}

@@ -102,3 +102,19 @@ func TestAJobOfLongStepsWaitsNoLongerForPendingSteadyPilots(t *testing.T) {
 		t.Error("it still waits beside an idle pilot")
 	}
 }
+
+func TestAJobOfRareSavesTakesASteadyMachineOnceOneIsIdle(t *testing.T) {
+	for _, saving := range []Saving{{ByStep: true}, {Every: 7200}, {Every: 300}} {
+		g, job := uneven{rig: newRig(t, Config{})}, Job{Saves: true, Estimate: 36_000}
+		if saving.ByStep {
+			job.Steps, job.End, job.CutFrom, job.Share = 5, 5, 5, 1
+		}
+		g.join(spotCore())
+		g.submit(Task{User: "u", Saving: saving}, job)
+		g.SetMovable(g.match()[0].ID, 0)
+		g.join(steadyCore())
+		if all := g.remedies(2 * lease); (len(all.Races) == 1) != saving.ByStep || (len(all.Moves) == 1) != (saving.Every == 7200) {
+			t.Errorf("with %+v: %+v", saving, all)
+		}
+	}
+}

@@ -47,9 +47,9 @@ func (m *Matcher) LifeOfRacer(j *state.Job) float32 {
 	return 0
 }
 
-// Endangers reports whether v, which cannot save, has run or will run longer than a reclaim may cost.
+// Endangers reports whether v has run or will run longer than a reclaim may cost.
 func (m *Matcher) Endangers(v *state.Run) bool {
-	return m.risksTooMuch(v.Job) || m.tooMuch(v.Job, m.Now-v.Started-v.Stalled)
+	return m.risksTooMuch(v.Job) || !v.Job.Saves && m.tooMuch(v.Job, m.Now-v.Started-v.Stalled)
 }
 
 // stopgap reports whether j has given up waiting for a factory's steady machines. It takes only a slot that nothing else wants.

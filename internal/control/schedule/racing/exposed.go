@@ -4,14 +4,26 @@ import "example.org/tess/internal/control/schedule/state"
 
 // A job that cannot save may prove too long for a reclaimable machine only once it runs there, and a steady machine may come
 // only after it has started. To stop it would lose its work for certain. So it runs on, and is raced on a steady machine that
-// is idle. A reclaim then costs only its lead. journal/exposed-runs.md has the alternatives.
+// is idle. A reclaim then costs only its lead. journal/exposed-runs.md has the alternatives. The same goes for a job of hour-long steps.
 
-// Exposed reports whether v should have such a racer, and has none.
+// Exposed reports whether v should have a steady machine, and has none.
 func (s *Steward) Exposed(v *state.Run) bool {
 	return atRisk(v) && v.Index > 0 && v.Rival == nil && !v.Leaving && s.Planned() && s.matcher.Endangers(v)
 }
 
-func atRisk(v *state.Run) bool { return !v.Job.Saves && !v.Job.Merge() && v.Pilot.Machine.Reclaimable }
+func atRisk(v *state.Run) bool { return !v.Job.Merge() && v.Pilot.Machine.Reclaimable }
+
+func savesWhenAsked(j *state.Job) bool { return j.Saves && !j.Task.Saving.ByStep }
+
+// sheltered reports whether v, which is exposed, could simply move to an idle steady machine of its region, since it saves when it is asked.
+func (s *Steward) sheltered(v *state.Run) bool {
+	j := v.Job
+	if !savesWhenAsked(j) || !s.Exposed(v) {
+		return false
+	}
+	p := s.steadyHost(v, *j)
+	return p != nil && p.Shape.Region == v.Pilot.Shape.Region
+}
 
 // steadyHost returns an idle machine that is never reclaimed, on which j would beat v. If v is exposed, j need not beat it.
 func (s *Steward) steadyHost(v *state.Run, j state.Job) *state.Pilot {

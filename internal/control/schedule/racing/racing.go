@@ -50,9 +50,9 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	}
 	p := s.Prospect(v)
 	switch {
-	case moves && uncut(v) && p.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), moves && v.Saved && s.mayEndTheNight(v):
+	case moves && uncut(v) && p.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), moves && v.Saved && (s.mayEndTheNight(v) || s.sheltered(v)):
 		return Move
-	case races && s.Exposed(v) && s.steadyHost(v, *j) != nil:
+	case races && !savesWhenAsked(j) && s.Exposed(v) && s.steadyHost(v, *j) != nil:
 		return Race
 	case p.Left < s.Weights.Straggler*s.Remaining():
 	case moves && v.Movable && s.movePays(v, state.Prospect{Left: p.Left - p.Waits - p.Overdue}, p.Work):
@@ -122,7 +122,7 @@ func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 	if p := s.forkHost(v, j); p != nil {
 		return p
 	}
-	if atRisk(v) {
+	if atRisk(v) && (!v.Job.Saves || s.Exposed(v)) {
 		if p := s.steadyHost(v, *j); p != nil {
 			return p
 		}
