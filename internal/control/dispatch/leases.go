@@ -79,6 +79,7 @@ func (r *reconciler) checkLease(p *pilot) {
 
 func (r *reconciler) forget(p *pilot) {
 	delete(r.pilots, p.id)
+	delete(p.site.namesakes, p)
 	if p.site.pilots[p.name] == p {
 		p.site.forget(p)
 	}

@@ -105,11 +105,11 @@ func (r *reconciler) hear(rel *relay, c *call) {
 	}
 	if p.request == nil && len(req.GetHeld())+len(req.GetReports()) == 0 && mayReplace(c.session, p.site.pilots[p.name]) {
 		// The pilot may have been started again. If the old one lives after all, its next request revives it.
-		old := p.site.pilots[p.name]
-		p.site.pilots[p.name] = p
-		if old != nil && old != p && !old.expired && old.replaceable() {
+		if old := p.site.giveName(p); old != nil && old != p && !old.expired && old.replaceable() {
 			r.expire(old)
 		}
+	} else if p.request == nil && p.site.pilots[p.name] != p {
+		p.site.namesakes[p] = true
 	}
 	u := c.urgency
 	if p.expired {

@@ -26,6 +26,7 @@ type site struct {
 	factories map[string]*factory
 	silent    map[string]*factory // whose offers have lapsed, and whose stakes have not
 	pilots    map[string]*pilot   // the newest incarnation of each name
+	namesakes map[*pilot]bool     // the others that have been heard
 	versions  map[string]uint32   // of the pilots in its tally
 	busy      map[string]uint32   // those of them that have an attempt, by their region
 	absent    absentees
@@ -36,7 +37,7 @@ type site struct {
 func (ss *sites) get(name string) *site {
 	if ss.byName[name] == nil {
 		ss.byName[name] = &site{
-			name: name, factories: map[string]*factory{}, silent: map[string]*factory{}, pilots: map[string]*pilot{},
+			name: name, factories: map[string]*factory{}, silent: map[string]*factory{}, pilots: map[string]*pilot{}, namesakes: map[*pilot]bool{},
 			versions: map[string]uint32{}, busy: map[string]uint32{}, tags: map[string]map[uint64]bool{},
 		}
 		ss.byName[name].follow(ss.dir)
@@ -57,6 +58,25 @@ func (s *site) problem() string {
 	return ""
 }
 
+// giveName makes p the pilot of its name, and returns the one that was.
+func (s *site) giveName(p *pilot) *pilot {
+	old := s.pilots[p.name]
+	if s.pilots[p.name] = p; old != nil {
+		s.namesakes[old] = true
+	}
+	delete(s.namesakes, p)
+	return old
+}
+
+// passNames gives the names of pilots that have gone to those that live. A new leader cannot tell which of two is the newer.
+func (s *site) passNames() {
+	for p := range s.namesakes {
+		if old := s.pilots[p.name]; !p.expired && p.hungUp == 0 && (old == nil || old.expired) {
+			s.giveName(p)
+		}
+	}
+}
+
 func (ss *sites) sweep() {
 	logLent := ss.now >= ss.nextLent && (ss.Unkept == nil || !ss.Unkept())
 	if logLent {
@@ -67,6 +87,7 @@ func (ss *sites) sweep() {
 			ss.log(&queue.Op{Lent: &queue.Lent{Site: s.name, CoreS: s.lent}}, nil)
 			s.lent = 0
 		}
+		s.passNames()
 		for key, f := range s.factories {
 			if ss.now > f.until {
 				s.silent[key] = f

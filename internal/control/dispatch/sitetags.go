@@ -50,7 +50,7 @@ func (s *site) vouch(claimed []string) []string {
 
 // reenrol has the scheduler hear of a site's pilots afresh.
 func (r *reconciler) reenrol(s *site) {
-	for _, p := range s.pilots {
+	for _, p := range slices.AppendSeq(slices.Collect(maps.Values(s.pilots)), maps.Keys(s.namesakes)) {
 		if p.request != nil && !p.expired {
 			r.disenrol(p)
 			p.fresh = true
