@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,19 @@ func TestOnlyAStoreThatKeepsFailingCountsAsAwayWhileItAnswers(t *testing.T) {
 		var r record
 		for i, event := range story {
 			r = r.after(map[rune]string{'.': "1", 'x': "1", 'n': "2"}[event], event == 'x', true, time.Unix(int64(i), 0), 5*time.Second)
+		}
+		if r.shunned != want {
+			t.Errorf("after %s it is shunned: %t", story, r.shunned)
+		}
+	}
+}
+
+func TestAStoreThatKeepsCrashingCountsAsAway(t *testing.T) {
+	// Each second it answers with a generation, or is silent (_). No survey ends.
+	for story, want := range map[string]bool{"1_2_3_4_5_6": true, "12345678": true, "1__2__3__4": false, "1_2_3_4_5_6666666": false} {
+		var r record
+		for i, event := range story {
+			r = r.after(strings.Trim(string(event), "_"), false, false, time.Unix(int64(i), 0), 5*time.Second)
 		}
 		if r.shunned != want {
 			t.Errorf("after %s it is shunned: %t", story, r.shunned)
