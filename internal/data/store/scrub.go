@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"example.org/tess/internal/data/store/packs"
@@ -32,6 +33,9 @@ func (s *server) scrub(ctx context.Context) error {
 	// The place is kept so that a store which restarts often still reaches the end. It is only a hint.
 	bookmark := filepath.Join(s.Dir, "scrub-v1.json")
 	var after packs.ID
+	var marking errgroup.Group // aside, or a folder that hangs would stop the scrub of every disk
+	marking.SetLimit(1)
+	defer marking.Wait() //nolint:errcheck // it is only a hint
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	if text, err := os.ReadFile(bookmark); err == nil {
 		_ = json.Unmarshal(text, &after)
@@ -59,7 +63,7 @@ func (s *server) scrub(ctx context.Context) error {
 			}
 		}
 		text, _ := json.Marshal(after)
-		_ = os.WriteFile(bookmark, text, 0o600)
+		marking.TryGo(func() error { return os.WriteFile(bookmark, text, 0o600) })
 		if losses := s.disk.Losses(); done && losses > lossesAtStart {
 			lossesAtStart = losses
 		} else if done {
