@@ -207,9 +207,9 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 	f.MayWiden = r.widened // or else the rest of a wide block would be fetched again
 	return c.trySources(r.entry, func(u *upstream, server *api.Node, last bool) error {
 		if u == c.stores && placement.To(server, c.node.Region) == placement.Near {
-			return c.fetchNearby(u, server, f, last, r, deliver)
+			return c.whenReady(c.fetchNearby, u, server, f, last, r, deliver)
 		}
-		return c.crossWhenReady(u, server, f, last, r, deliver)
+		return c.whenReady(c.cross, u, server, f, last, r, deliver)
 	})
 }
 
@@ -257,10 +257,13 @@ func sourceOf(server *api.Node) string {
 	return server.GetName()
 }
 
-// crossWhenReady is cross, except that the run leaves the link while an origin gets its file ready.
-func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
+// A requester is cross or fetchNearby.
+type requester func(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error
+
+// whenReady is request, except that the run gives up its turn while the server gets its file ready.
+func (c *Cache) whenReady(request requester, u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
 	f.MayDelay = true
-	if err := c.cross(u, server, f, last, r, deliver); !errors.Is(err, content.ErrDelayed) {
+	if err := request(u, server, f, last, r, deliver); !errors.Is(err, content.ErrDelayed) {
 		return err
 	}
 	r.stalled.Store(true)
@@ -268,7 +271,7 @@ func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, l
 		return err
 	}
 	f.MayDelay = false
-	return c.cross(u, server, f, last, r, deliver)
+	return request(u, server, f, last, r, deliver)
 }
 
 // awaitReady asks for no blocks of a file, which an origin answers once it could send them.

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"example.org/tess/internal/data/remote"
+	"example.org/tess/internal/platform/liveness"
 )
 
 func forUploads(transport *http.Transport) {
@@ -55,16 +56,9 @@ func (r request) telling(moved func()) request {
 	open := r.body
 	r.body = func() (io.ReadCloser, error) {
 		body, err := open()
-		return readCloser{io.TeeReader(body, teller(moved)), body}, err
+		return readCloser{io.TeeReader(body, liveness.Progress(moved)), body}, err
 	}
 	return r
-}
-
-type teller func()
-
-func (t teller) Write(p []byte) (int, error) {
-	t()
-	return len(p), nil
 }
 
 // A refusal is an answer that is no success.

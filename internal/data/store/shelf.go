@@ -11,6 +11,7 @@ import (
 	"example.org/tess/internal/data/courier"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // shelf is all that a store can read: its own objects, and those that the stores have left to a destination.
@@ -47,25 +48,37 @@ func (h shelf) sendRecalled(ctx context.Context, file *api.File, req content.Req
 			err = fmt.Errorf("%w: %w", err, content.ErrUnavailable)
 		}
 	}()
-	manifest, object, err := h.s.courier.Recall(ctx, file.GetObject())
-	if err != nil {
-		return err
-	}
-	defer object.Close()
-	f, ok := manifest.File(file.GetPath())
-	if !ok || f.Hash != parcel.HashFrom(file.GetHash()) {
-		return packs.ErrNotFound
-	}
-	m, err := h.s.trees.get("recalled "+string(file.Digest()), func() (member, error) {
-		tree, err := content.BuildTree(io.NewSectionReader(object, f.Offset, f.Size), f.Size)
-		if err == nil && tree.Hash != content.Hash(f.Hash) {
-			err = content.ErrCorrupt
-		}
-		return member{tree: tree}, err
+	m, err := h.s.recalls.await(ctx, string(file.Digest())+string(file.GetHash()), h.s.patience(), req, out, func(ctx context.Context, moved func()) (member, error) {
+		return h.recallMember(ctx, file, moved)
 	})
 	if err != nil {
 		return err
 	}
-	offset, length := req.Range(f.Size)
-	return out.Send(m.tree, io.NewSectionReader(object, f.Offset+offset, length))
+	_, object, err := h.s.courier.Recall(ctx, file.GetObject())
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	offset, length := req.Range(m.tree.Size)
+	return out.Send(m.tree, io.NewSectionReader(object, m.offset+offset, length))
+}
+
+// recallMember finds a file at its destination, and reads it through if its tree is not known.
+func (h shelf) recallMember(ctx context.Context, file *api.File, moved func()) (member, error) {
+	manifest, object, err := h.s.courier.Recall(ctx, file.GetObject())
+	if err != nil {
+		return member{}, err
+	}
+	defer object.Close()
+	f, ok := manifest.File(file.GetPath())
+	if !ok || f.Hash != parcel.HashFrom(file.GetHash()) {
+		return member{}, packs.ErrNotFound
+	}
+	return h.s.trees.get("recalled "+string(file.Digest()), func() (member, error) {
+		tree, err := content.BuildTree(io.TeeReader(io.NewSectionReader(object, f.Offset, f.Size), liveness.Progress(moved)), f.Size)
+		if err == nil && tree.Hash != content.Hash(f.Hash) {
+			err = content.ErrCorrupt
+		}
+		return member{offset: f.Offset, tree: tree}, err
+	})
 }

@@ -63,6 +63,7 @@ type server struct {
 	racer   *storeclient.Racer
 	client  *storeclient.Client // for plain callers
 	trees   memberTrees
+	recalls recalls
 	courier *courier.Courier
 	boot    string // random, so that peers notice each start
 
@@ -110,6 +111,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.racer, s.repairWarnings.Interval = storeclient.NewRacer(s.peers, s.patience), 10*time.Second
 	s.trees.members, s.tickets.rounds, s.guests.byID = map[string]member{}, map[string]round{}, map[packs.ID]guest{}
+	s.recalls.life = ctx
 	s.probes, s.readings, s.tail = newRounds(), newRounds(), tail.Mount(n)
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.Restart(ctx, err)
@@ -168,7 +170,7 @@ func (s *server) status() *api.NodeStatus {
 	}
 	usage, err := s.disk.Usage()
 	lacking := s.backlog.counts()
-	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: uint64(lacking[secondCopy]), Holdings: s.holdings(), Delivers: true}
+	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, LargestDiskBytes: usage.LargestDisk, SingleCopies: uint64(lacking[secondCopy]), Holdings: s.holdings(), Delivers: true}
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}

@@ -236,7 +236,10 @@ func (s *Store) Losses() uint64 { return s.losses.Load() }
 func (s *Store) Rebuilds() uint64 { return s.rebuilds.Load() }
 
 // Usage is what a store holds, what it can still take, and the bytes that it has removed since Open.
-type Usage struct{ Objects, Bytes, Arriving, Free, Removed int64 }
+type Usage struct {
+	Objects, Bytes, Arriving, Free, Removed int64
+	LargestDisk                             int64 // as in api.NodeStatus
+}
 
 // BelowReserve is what the store can take before it is nearly full.
 func (u Usage) BelowReserve() int64 {

@@ -269,6 +269,9 @@ func (s *Set) Usage() (Usage, error) {
 	for _, d := range s.serving() {
 		u := d.usage()
 		total.Objects, total.Bytes, total.Free = total.Objects+u.Objects, total.Bytes+u.Bytes, total.Free+u.Free
+		if len(s.serving()) == len(s.disks) {
+			total.LargestDisk = max(total.LargestDisk, u.Bytes+u.Free)
+		}
 	}
 	return total, nil
 }
