@@ -161,6 +161,9 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	if err := Install(program, spec.Program[0]); err != nil {
 		return nil, err
 	}
+	if err := drainLeavers(ctx, dir, before, spec); err != nil {
+		return nil, err
+	}
 	g, err := Prepare(dir, spec)
 	if err != nil {
 		return nil, err

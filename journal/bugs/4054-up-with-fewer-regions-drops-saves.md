@@ -1,11 +1,13 @@
-# Up with fewer regions drops saves
+# `tess up` with fewer regions deleted jobs' saves
 
-**Found by** an independent model tester of the operators' tools. **Open.** This is its report.
+**Found by** an independent model tester of the operators' tools.
 
-- **Rank:** 3
-- **Kind:** LOSS
-- **Trigger:** `tess down`, then `tess up --regions 1`, while a job has a save of 40 MB in the second region.
-- **Seen:** `up` says nothing, deletes both caches' folders, and the job begins again. A save of a few bytes survived.
-- **Cause** (by reading): internal/localgrid/up.go:237-246 (`reshape`) removes servers with no drain, and deletes their folders.
-- **Runs** (5851f63e): 3 of 3. The control passed.
-- **Script:** `4054-up-with-fewer-regions-drops-saves.py`
+**How it showed.** A job had a save of 40 MB in the second region. After `tess down` and `tess up --regions 1`, it began again.
+
+**Cause.** `up` removed the caches that the new shape lacked, with no drain.
+
+**Fix.** If such a cache has saves, `up` first runs the servers in their old shape, and drains it. Refusing, as for a store, was rejected, since the saves may be of jobs that have ended.
+
+**Test.** `TestUpWithFewerRegionsKeepsTheirJobsSaves`.
+
+**Cost.** Such a start takes some seconds longer.
