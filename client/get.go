@@ -92,6 +92,9 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	defer owner.Close()
+	if len(opts.Globs) > 0 && isDelivered(dir) {
+		return result, fmt.Errorf("task %d has been delivered to %s, whose manifest must list all its outputs: choose another folder", task, dir)
+	}
 	ctx, release := owner.Guard(ctx)
 	defer release()
 	part, err := os.Create(filepath.Join(dir, ".tess-part-manifest"))

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.org/tess/client"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestGetLeavesADeliveredManifestAlone(t *testing.T) {
@@ -14,7 +13,9 @@ func TestGetLeavesADeliveredManifestAlone(t *testing.T) {
 	task, folder := ann.submit("echo 1 >o", "--deliver", "disk:skim"), ann.disk+"/user/ann/skim/"
 	ann.Run("wait", task)
 	before := string(must(os.ReadFile(folder + client.ManifestName)))
-	ann.Try("get", task, folder, "stdout")
-	after := string(must(os.ReadFile(folder + client.ManifestName)))
-	bugtest.Shows(t, after != before, "3331: get into a delivered folder replaces its manifest", after)
+	ann.says(1, "another folder", "get", task, folder, "stdout")
+	ann.Run("get", task, folder)
+	if after := string(must(os.ReadFile(folder + client.ManifestName))); after != before {
+		t.Errorf("the manifest has become %s", after)
+	}
 }
