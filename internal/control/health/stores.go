@@ -3,6 +3,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -35,7 +36,7 @@ func SurveyStores(nodes []*api.NodeState) (s Stores) {
 			full++
 		}
 		unknown = unknown || !n.GetUp() || status.GetFull() || status.GetFreeBytes() == 0 || placement.SpaceOf(status).BelowReserve() < 0
-		sizes = append(sizes, status.GetUsedBytes()+status.GetFreeBytes())
+		sizes = append(sizes, cmp.Or(status.GetLargestDiskBytes(), status.GetUsedBytes()+status.GetFreeBytes()))
 	}
 	s.Listed, s.Full = len(sizes), full > 0 && len(sizes)-full < 2
 	if slices.Sort(sizes); !unknown && len(sizes) >= 2 {

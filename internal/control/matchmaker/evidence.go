@@ -78,6 +78,9 @@ func (o *overview) gather(ctx context.Context, nodes []*api.NodeState, r reading
 			n.Up = answered
 			if fresh := answer.Status(); fresh != nil {
 				fresh.CertificateExpiresMs, fresh.KeyId, fresh.Version = n.Status.GetCertificateExpiresMs(), n.Status.GetKeyId(), n.Status.GetVersion()
+				if twin := n.Status.GetDisplaced(); twin != "" {
+					fresh.Problems = append(fresh.Problems, twin)
+				}
 				n.Status = fresh
 			}
 		default:

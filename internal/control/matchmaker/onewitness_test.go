@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestOnePilotOfFortyNineRaisesNoWarningOfASlowStore(t *testing.T) {
@@ -12,5 +11,7 @@ func TestOnePilotOfFortyNineRaisesNoWarningOfASlowStore(t *testing.T) {
 		Nodes: []*api.NodeState{{Node: &api.Node{Name: "sound", Role: api.Role_ROLE_STORE}, Up: true}},
 		Sites: []*api.SiteState{{Pilots: 49}}, SlowForPilots: map[string]uint32{"sound": 1},
 	})
-	bugtest.Shows(t, len(got) == 1, "2581: its word alone is enough", got)
+	if len(got) > 0 {
+		t.Error(got)
+	}
 }

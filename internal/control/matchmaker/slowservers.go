@@ -41,7 +41,7 @@ func slowServers(state *api.GridState) (found []slowServer) {
 				pilots += site.GetPilots()
 			}
 		}
-		if s := (slowServer{n.GetNode(), by[name], state.GetSlowForPilots()[name]}); n.GetUp() && (len(s.servers) > 0 || s.pilots > pilots/pilotsPerWitness) {
+		if s := (slowServer{n.GetNode(), by[name], state.GetSlowForPilots()[name]}); n.GetUp() && (len(s.servers) > 0 || s.pilots > max(pilots/pilotsPerWitness, min(pilots/2, 1))) {
 			found = append(found, s)
 		}
 	}

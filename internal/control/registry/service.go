@@ -36,9 +36,10 @@ type Service struct {
 
 	changing sync.Mutex // one change to the state at a time
 
-	mu      sync.Mutex
-	heard   map[string]report
-	entered map[string]time.Time // when a pilot of each site last asked for a session
+	mu        sync.Mutex
+	heard     map[string]report
+	displaced map[string]report    // the last from a process whose name another has taken
+	entered   map[string]time.Time // when a pilot of each site last asked for a session
 }
 
 // report is a server's last word to this member.
@@ -49,7 +50,7 @@ type report struct {
 
 // NewService serves the machine, which must be registered with log under Tag.
 func NewService(machine *Machine, log *replica.Replica, q *queue.Queue) *Service {
-	return &Service{machine: machine, log: log, queue: q, heard: map[string]report{}, entered: map[string]time.Time{}}
+	return &Service{machine: machine, log: log, queue: q, heard: map[string]report{}, displaced: map[string]report{}, entered: map[string]time.Time{}}
 }
 
 // Servers are the roles that may call Join and Watch.
@@ -177,7 +178,9 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s has not joined", name))
 	}
 	s.mu.Lock()
-	s.heard[name] = report{time.Now(), req.Status}
+	if s.heard[name] = (report{time.Now(), req.Status}); req.Status.GetDisplaced() != "" {
+		s.displaced[name] = s.heard[name]
+	}
 	s.mu.Unlock()
 	if state.revokesAll() || state.keyUndated() || state.misjudges(name, req.Status) || state.outgrewReprieve(name, req.Status) {
 		learn := func(next *State) error {
@@ -241,6 +244,10 @@ func (s *Service) Nodes() []*api.NodeState {
 	for i, n := range d.GetNodes() {
 		r := s.heard[n.Name]
 		states[i] = &api.NodeState{Node: n, Up: time.Since(r.at) < Silence(d), Status: r.status}
+		if other := s.displaced[n.Name]; time.Since(other.at) < Silence(d) && r.status != nil && r.status.GetDisplaced() == "" { // the two report in turn
+			states[i].Status = proto.CloneOf(r.status)
+			proto.Merge(states[i].Status, &api.NodeStatus{Displaced: other.status.GetDisplaced(), Problems: []string{other.status.GetDisplaced()}})
+		}
 	}
 	return states
 }

@@ -8,6 +8,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
@@ -132,4 +133,16 @@ func TestWhatOverflowedIntoARegionGoesHomeWhenThereIsRoom(t *testing.T) {
 	waittest.Until(t, "the output is reported", reported)
 	g.logTombstone("task/1/")
 	waittest.Until(t, "it is at the centre alone", func() bool { return slices.Equal(g.holders(stored), central) && !reported() })
+}
+
+func TestAnOutputThatCommitsLateStillGoesHome(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, patient(Config{}), "c0", "c1", "r1-a", "r1-b")
+	all := g.putFrom("r1", 1, 2)
+	g.homes.Delete(all[1].Object)
+	for _, stored := range all {
+		g.homes.Store(stored.Object, placement.Centre)
+		g.deciding(allow)
+		waittest.Until(t, stored.Object+" is at the centre alone", func() bool { return slices.Equal(g.holders(stored), g.stores[:2]) })
+	}
 }

@@ -22,7 +22,8 @@ func (n *Node) displaced(ctx context.Context, status *api.NodeStatus) (rejoin bo
 		n.displacedSince = time.Time{}
 		return listed != "" && entry.GetCapacityBytes() != n.capacity // a restore has brought back an old size
 	}
-	status.Problems = append(status.Problems, fmt.Sprintf("it runs at %s, but callers are sent to %s: if it was started again at that address, stop one of the two", n.Address, listed))
+	status.Displaced = fmt.Sprintf("it runs at %s, but callers are sent to %s: if it was started again at that address, stop one of the two", n.Address, listed)
+	status.Problems = append(status.Problems, status.Displaced)
 	if n.displacedSince.IsZero() {
 		n.displacedSince = time.Now()
 		n.displacements.Add(1)
