@@ -209,7 +209,11 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 		if u == c.stores && placement.To(server, c.node.Region) == placement.Near {
 			return c.whenReady(c.fetchNearby, u, server, f, last, r, deliver)
 		}
-		return c.whenReady(c.cross, u, server, f, last, r, deliver)
+		err := c.whenReady(c.cross, u, server, f, last, r, deliver)
+		if u == c.origins && r.failures >= stubborn && content.PutOff(err) { // so that the link goes on to other users' files
+			c.stager.setDelayed(f.ID, true)
+		}
+		return err
 	})
 }
 

@@ -22,6 +22,9 @@ import (
 // has stalled cost nothing but memory, and count only toward maxStarted.
 const maxStaging, maxStarted = 128, 4096
 
+// An order that has failed more often than this makes way for the others.
+const stubborn = 2
+
 const longRoundTrip = 20 * time.Millisecond
 
 // stager fetches what the planner orders, in order, one file after another from each source.
@@ -261,7 +264,7 @@ func (p *stagingPass) fetch(ctx context.Context, blocks iter.Seq2[int64, int64])
 	return drain()
 }
 
-// finish removes an order from the queue, or leaves it in its place for another pass.
+// finish removes an order from the queue, or leaves it there for another pass.
 func (s *stager) finish(o *order, located rootfile.Ranges, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -274,6 +277,9 @@ func (s *stager) finish(o *order, located rootfile.Ranges, err error) {
 			pause := min(10*time.Millisecond<<min(o.tries.failures, 10), s.cache.longestPause())
 			o.lacking.Clear()
 			o.notBefore = time.Now().Add(pause)
+			if at := slices.Index(s.queue, o); at >= 0 && o.tries.failures > stubborn { // or a few that fail would have every turn
+				s.queue = append(slices.Delete(s.queue, at, at+1), o)
+			}
 			time.AfterFunc(pause, func() { signal(s.wake) })
 			return
 		}

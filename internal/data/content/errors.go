@@ -64,6 +64,12 @@ func FromStatus(status int, message string) error {
 	return remoteError{message: message}
 }
 
+// PutOff reports whether a server has answered that it cannot send a file for now.
+func PutOff(err error) bool {
+	told, ok := errors.AsType[remoteError](err)
+	return ok && told.class == nil
+}
+
 type remoteError struct {
 	message string
 	class   error
