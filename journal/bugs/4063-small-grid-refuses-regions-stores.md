@@ -1,11 +1,11 @@
 # A grid of one matchmaker no longer works on a region's two stores
 
-**Found by** an independent model tester of the stores' fixes. **Open.** This is its report.
+**Found by** an independent model tester of the stores' fixes. **Open.** It is the price of the fix of [3506](3506-silent-region-small-grid.md).
 
-Rank 3, HANG, C2 and C15 as 0.7.0 has them. Caused by the fix of 3506 (0662fc28), whose journal entry states it as a cost: a deliberate narrowing of a promise, for the lead to judge.
+**How it shows.** The three central stores are down, and a region's two are up. `submit` exits 75, where 0.7.0 accepted it.
 
-Trigger: one matchmaker; the three central stores are down, and a region's two are up. submit exits 75 after 30 s; 0.7.0 accepts it in 0.1 s.
+**Why it stays.** Suppose that the region confirms a task alone. The matchmaker's disk is then put back, and it starts with the centre up and the region silent. It sees just what it would in 3506, where no such task exists. So it must wait there, or refuse here, or forget the task.
 
-Cause: internal/control/logtail/office.go:95, together, counts a zone as one copy.
+Two other ways were rejected. The matchmaker could note on its own disk that it has gone on with one zone, but an old disk lacks the note, so that trades a wait for a loss. Undoing the fix brings back the likelier wait: a silent region and a restart, against the loss of every central store beside a running matchmaker.
 
-Runs: 2 of 2; 0.7.0 passed 1 of 1; control passed 1 of 1.
+**Test.** `TestASmallGroupWorksOnARegionsStores` is expected to fail.

@@ -132,6 +132,7 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 	f.update(f.office, func() { f.office.claimed(f.name, after != nil) })
 
 	var wantsState atomic.Bool
+	pace := &lag{passed: 1} // the claim
 	calls.Go(func() error {
 		for {
 			ack, err := stream.Receive()
@@ -139,11 +140,12 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 				return err
 			}
 			stuck.Heard()
+			pace.acked.Store(ack.Appends)
 			wantsState.Store(ack.WantsState)
 			f.acked(f.office, f.name, ack)
 		}
 	})
-	calls.Go(func() error { return f.send(ctx, stream, after, &wantsState) })
+	calls.Go(func() error { return f.send(ctx, stream, after, &wantsState, pace) })
 	return calls.Wait()
 }
 
@@ -172,7 +174,7 @@ func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
 }
 
 // send passes on the log after an entry, or begins with the state if that is nil.
-func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, wantsState *atomic.Bool) error {
+func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, wantsState *atomic.Bool, pace *lag) error {
 	var told uint64
 	var sent, rebasedAt time.Time
 	ticker := time.NewTicker(review)
@@ -202,6 +204,7 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 			wait = keeperLag
 		}
 		if keeper := m.After != nil; len(m.Entries) > 0 || keeper != wasKeeper || time.Since(sent) >= wait {
+			pace.sent(time.Now())
 			if err := stream.Send(m); err != nil {
 				<-ctx.Done() // Receive says why
 			}
@@ -216,6 +219,9 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 		select {
 		case <-grown:
 		case <-ticker.C:
+			if pace.look(time.Now()) {
+				f.update(f.office, func() { f.office.lags(f.name, pace.lagging) })
+			}
 		case state := <-f.sent:
 			if f.sending, rebasedAt = false, time.Now(); state.err != nil {
 				return fmt.Errorf("send the state: %w", state.err)

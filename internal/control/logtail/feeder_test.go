@@ -69,7 +69,7 @@ func TestAStatesTransferOutlivesTheCallThatBeganIt(t *testing.T) {
 		stream, err := client.Follow(ctx)
 		check(err)
 		sending.Go(func() {
-			_ = errors.Join(f.send(ctx, stream, nil, new(atomic.Bool)), stream.CloseRequest(), stream.CloseResponse())
+			_ = errors.Join(f.send(ctx, stream, nil, new(atomic.Bool), new(lag)), stream.CloseRequest(), stream.CloseResponse())
 		})
 		waittest.Until(t, what, done)
 	}

@@ -97,8 +97,9 @@ type Reign struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`                       // of the first entry after the term of the reign before
-	PausedAt      uint64                 `protobuf:"varint,4,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"` // if set, two stores have had the log up to here, and nothing later has been told
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`                             // of the first entry after the term of the reign before
+	PausedAt      uint64                 `protobuf:"varint,4,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"`       // if set, two stores have had the log up to here, and nothing later has been told
+	KnowsZones    bool                   `protobuf:"varint,5,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"` // unlike release 0.7, it tells nothing in a small group that only one zone's stores have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +160,13 @@ func (x *Reign) GetPausedAt() uint64 {
 		return x.PausedAt
 	}
 	return 0
+}
+
+func (x *Reign) GetKnowsZones() bool {
+	if x != nil {
+		return x.KnowsZones
+	}
+	return false
 }
 
 // Succession is what a restore has made sure of: these stores had nothing past this point.
@@ -388,12 +396,14 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\x06reigns\x18\x03 \x03(\v2\x16.tess.logtail.v1.ReignR\x06reigns\x12;\n" +
 	"\n" +
 	"succession\x18\x04 \x01(\v2\x1b.tess.logtail.v1.SuccessionR\n" +
-	"succession\"`\n" +
+	"succession\"\x81\x01\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tpaused_at\x18\x04 \x01(\x04R\bpausedAt\"\xb0\x01\n" +
+	"\tpaused_at\x18\x04 \x01(\x04R\bpausedAt\x12\x1f\n" +
+	"\vknows_zones\x18\x05 \x01(\bR\n" +
+	"knowsZones\"\xb0\x01\n" +
 	"\n" +
 	"Succession\x12\"\n" +
 	"\x02of\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x02of\x12\x16\n" +

@@ -38,6 +38,8 @@ type office struct {
 	// spreads says that the group may be doubted at its next start. What it tells must then be in two zones.
 	spreads bool
 	stores  map[string]*store
+	// heardTerm is that of the last leader of this history whom some store has known in office.
+	heardTerm uint64
 
 	refused  bool   // some store has had the log of another group, and kept it
 	held     uint64 // as far as may be told
@@ -54,6 +56,7 @@ type store struct {
 	fenced   bool   // it has been claimed at some time
 	resumes  bool   // the leader's log has what it lacks
 	short    bool   // of room
+	lagging  bool
 	chosen   bool
 	held     uint64 // 0 unless it has acknowledged entries since it was claimed
 }
@@ -145,6 +148,9 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 	}
 	o.store(name).approved = true
 	o.noteKept(s.Kept)
+	if s.Committed.CompareGroup(o.self) == 0 {
+		o.heardTerm = max(o.heardTerm, s.Committed.GetTerm())
+	}
 	return nil
 }
 
@@ -161,13 +167,19 @@ func (o *office) mayClaim() bool {
 
 // inDoubt reports whether the stores that fail a test could include both that have an entry which an old disk lacks.
 func (o *office) inDoubt(passes func(*store) bool) bool {
-	return o.doubted && o.suffice(func(s *store) bool { return !passes(s) })
+	fails := func(s *store) bool { return !passes(s) }
+	return o.doubted && (o.suffice(fails) || o.count(fails) > 1 && o.followsZoneless())
+}
+
+// followsZoneless reports whether a leader that counted any two stores may have told more than those that have been heard know of.
+func (o *office) followsZoneless() bool {
+	return slices.ContainsFunc(o.ledger.GetReigns(), func(r *Reign) bool { return !r.KnowsZones && r.Term >= o.heardTerm })
 }
 
 // claimed notes that a store now takes no earlier leader's entries.
 func (o *office) claimed(name string, resumes bool) {
 	s := o.store(name)
-	s.trouble, s.fenced, s.resumes = nil, true, resumes
+	s.trouble, s.fenced, s.resumes, s.lagging = nil, true, resumes, false
 	o.choose()
 }
 
@@ -199,7 +211,7 @@ func objects(why error) bool {
 	return slices.ContainsFunc([]error{errOtherHistory, errRestored, errOtherLeader, errOvertaken}, func(e error) bool { return errors.Is(why, e) })
 }
 
-// choose picks the keepers: with room, at different sites, central so that no answer waits for a region's link, and otherwise those that need no state to be sent.
+// choose picks the keepers: with room, at different sites, central so that no answer waits for a region's link, and otherwise those that are prompt, and need no state to be sent.
 func (o *office) choose() {
 	var left []*store
 	for _, s := range o.stores {
@@ -212,7 +224,7 @@ func (o *office) choose() {
 	sites := map[string]bool{}
 	var first *store
 	rank := func(s *store, n int) (rank int) {
-		for _, worse := range []bool{n == 1 && o.together(first, s), s.short, s.node.Draining, sites[s.node.Site], s.node.Region != "", s.held == 0 && !s.resumes, !s.chosen} {
+		for _, worse := range []bool{n == 1 && o.together(first, s), s.short, s.node.Draining, sites[s.node.Site], s.node.Region != "", s.lagging, s.held == 0 && !s.resumes, !s.chosen} {
 			if rank *= 2; worse {
 				rank++
 			}

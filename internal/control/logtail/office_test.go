@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // following returns an office with a store at each of the sites, all of them claimed.
@@ -149,4 +150,34 @@ func TestAnUpgradedGridWaitsForTheStoresOnlyOnceItCanLoseOne(t *testing.T) {
 	if o.acked("2", &api.TailAck{Held: 1}); !o.mayRequire() {
 		t.Error("it does without the log though three keep it")
 	}
+}
+
+func smallGroup(reigns ...*Reign) *office {
+	o := newOffice(&api.TailPoint{Group: 1, Term: 9}, &Ledger{Required: true, Reigns: reigns}, true)
+	o.list([]*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "b"}, {Name: "2", Region: "r"}, {Name: "3", Region: "r"}})
+	return o
+}
+
+// Release 0.7 went on with the region alone. The disk may be from before that, as the centre's are.
+func TestASmallGroupDoesWithoutARegionOnlyOnceNoOlderLeaderCanHaveCountedOnIt(t *testing.T) {
+	for term, want := range map[uint64]bool{2: false, 3: true} {
+		o := smallGroup(&Reign{Term: 2, Index: 1}, &Reign{Term: 3, Index: 3, KnowsZones: true}, &Reign{Term: 9, Index: 8, KnowsZones: true})
+		for _, name := range []string{"0", "1"} {
+			check(o.judge(name, &api.TailStanding{Committed: o.self.At(term, term)}, 9, 0))
+		}
+		if o.mayClaim() != want {
+			t.Errorf("with the centre last led in term %d, it goes on: %t", term, !want)
+		}
+	}
+}
+
+func TestASmallGroupWorksOnARegionsStores(t *testing.T) {
+	o := smallGroup()
+	for name := range o.stores {
+		check(o.judge(name, new(api.TailStanding), 3, 0))
+		o.claimed(name, false)
+	}
+	o.lost("0", errBroken)
+	o.lost("1", errBroken)
+	bugtest.Shows(t, o.stalled() != nil, "4063: it confirms nothing, though two stores are up", o.stalled())
 }

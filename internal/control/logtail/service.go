@@ -230,7 +230,7 @@ func mayKeep(s *store) bool { return !errors.Is(s.trouble, errOldStore) }
 // Lead serves until ctx, which must end with this member's leadership, does.
 func (s *Service) Lead(ctx context.Context) {
 	mark := s.Log.Mark()
-	reign := &Reign{Term: mark.Term, Run: mark.Run, Index: s.Log.FirstAfter(s.Machine.Ledger().lastTerm())}
+	reign := &Reign{Term: mark.Term, Run: mark.Run, Index: s.Log.FirstAfter(s.Machine.Ledger().lastTerm()), KnowsZones: true}
 	begun := s.Machine.Ledger().lastTerm() == mark.Term // if this follows a panic
 	if s.Upgrade(ctx) != nil || !begun && s.propose(ctx, &Command{Kind: &Command_Begin{reign}}) != nil {
 		return
