@@ -98,8 +98,8 @@ At first a short write counted only if the signal stopped its own thread. But an
 So every short write that was meant to wait now counts, unless a handler ran. So does a short read of random bytes, and one with `MSG_WAITALL` if a copy of its socket shows no other cause: a stream that blocks, has no time limit and has not ended.
 Any other short read still needs the signal. Before that, a test whose second thread took the signal got past the tracer in 5 of 12 reads.
 For a program of amd64 the tracer turns such an `EINTR` into a restart. On arm64 it cannot, since the first argument is gone by then.
-At first it restarted every call, and each with its whole time limit: `asyncio.sleep(3)` took 32 s beside children that ended 2 s apart. So a wait that is given a time keeps its `EINTR`, as after any stop.
-To shorten the limit instead would take a stop at every `epoll_wait`, to learn when it began.
+At first it restarted every call, and each with its whole time limit: `asyncio.sleep(3)` took 32 s beside children that ended 2 s apart. So a wait that is given a time kept its `EINTR`, as after any stop.
+The tracer now [shortens the limit](bugs/2291-ignored-signal-ended-a-wait.md), which takes a stop at every timed `epoll_wait`.
 An independent model tester found these reads, and that the tracer's `WCONTINUED` took from bash the news that its job had been continued.
 
 A second independent model tester ran 22 small programs traced, untraced and by hand, most with children ending throughout. No output was wrong, but two things remain.

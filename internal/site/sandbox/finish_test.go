@@ -1,11 +1,9 @@
 package sandbox
 
 import (
+	"example.org/tess/internal/site/trace"
 	"runtime"
 	"testing"
-
-	"example.org/tess/internal/platform/bugtest"
-	"example.org/tess/internal/site/trace"
 )
 
 // unlessFinished is what is seen of a short call of those that the tracer finishes on amd64.
@@ -53,12 +51,25 @@ signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_RE
 	})
 }
 
-func TestATimedWaitThatAnIgnoredSignalInterrupts(t *testing.T) {
+// Were a wait to start anew at each signal, it would never end.
+func TestATimedWaitOutlastsIgnoredSignalsAndEndsAtAHandledOne(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("calls are made again only on amd64")
+	}
 	c := acquire(t, newHost(t, Config{}), "ada")
 	needTracing(t, c)
 	out := saidByPython(t, c, `
-import ctypes, select, signal
-signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
-poll = select.epoll(); print(ctypes.CDLL(None).epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, 20_000))`)
-	bugtest.Shows(t, out == "-1", "2291: the wait gives EINTR", out)
+import ctypes, errno, select, signal, time
+libc, poll, room = ctypes.CDLL(None, use_errno=True), select.epoll(), ctypes.create_string_buffer(128)
+def epoll(ms): return libc.epoll_wait(poll.fileno(), room, 1, ms)
+def signals(ms): return libc.sigtimedwait(room, None, (ctypes.c_long * 2)(ms // 1000, ms % 1000 * 10**6))
+for handler, ms in (signal.SIG_IGN, 300), (lambda *_: None, 600_000):
+    signal.signal(signal.SIGALRM, handler); signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+    for wait in epoll, signals:
+        began = time.monotonic()
+        print(wait(ms) and errno.errorcode[ctypes.get_errno()], time.monotonic() - began >= ms / 1000, end=",")
+signal.setitimer(signal.ITIMER_REAL, 0)`)
+	if out != "0 True,EAGAIN True,EINTR False,EINTR False," {
+		t.Error(out)
+	}
 }

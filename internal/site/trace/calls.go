@@ -36,7 +36,7 @@ func (s scope) covers(o scope) bool {
 
 //nolint:gochecknoglobals // they are built once
 var calls = sync.OnceValue(func() []call {
-	return slices.Concat(fileCalls(), signalCalls(), objectCalls(), debuggerCalls(), limitCalls())
+	return slices.Concat(fileCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
 })
 
 // filter stops at the scope's calls, and tells the tracer the index of each.

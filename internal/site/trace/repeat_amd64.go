@@ -1,6 +1,10 @@
 package trace
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const wideCode = 0x33 // __USER_CS
 
@@ -12,7 +16,13 @@ func repeatCall(th *thread) {
 	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) != nil || regs.Cs != wideCode || int64(regs.Rax) != -int64(unix.EINTR) {
 		return
 	}
-	if call := int64(regs.Orig_rax); call >= 0 && call != unix.SYS_CLOSE && call != unix.SYS_CONNECT && !isTimed(&regs) { // those two have had their effect
+	if isTimed(&regs) {
+		w := &th.wait
+		if w.again = !w.deadline.IsZero() && w.args == [...]uint64{regs.Rdi, regs.Rsi, regs.Rdx, regs.R10, regs.R8, regs.R9}; !w.again {
+			return
+		}
+	}
+	if call := int64(regs.Orig_rax); call >= 0 && call != unix.SYS_CLOSE && call != unix.SYS_CONNECT { // those two have had their effect
 		regs.Rax = ^uint64(restartUnlessHandled - 1)
 		_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &regs)
 	}
@@ -34,6 +44,28 @@ func isTimed(regs *unix.PtraceRegs) bool {
 		return regs.R10&withTimeout != 0
 	}
 	return false
+}
+
+// setArgument changes one of a call at which a thread is stopped.
+func setArgument(th *thread, arg int, value uint64) {
+	var regs unix.PtraceRegs
+	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) == nil {
+		*[]*uint64{&regs.Rdi, &regs.Rsi, &regs.Rdx, &regs.R10}[arg] = value
+		_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &regs) // it may have been killed
+	}
+}
+
+// pushTime returns the address of a timespec, which it puts just below what a stopped thread may be using of its stack.
+// It returns zero if there is no room.
+func pushTime(th *thread, d time.Duration) uint64 {
+	const redZone, word = 128, 8
+	var regs unix.PtraceRegs
+	_ = fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) // or the rest fails too
+	at := uintptr(regs.Rsp) - redZone - 2*word
+	if ptrace(unix.PTRACE_POKEDATA, th.id, at, uintptr(d/time.Second)) != nil || ptrace(unix.PTRACE_POKEDATA, th.id, at+word, uintptr(d%time.Second)) != nil {
+		return 0
+	}
+	return uint64(at)
 }
 
 // registers are those of a thread whose call has returned.

@@ -15,7 +15,7 @@ import (
 
 // The kernel wakes a traced thread even for a signal that it ignores, such as SIGCHLD, or that the tracer will keep from it.
 // A large write to a pipe then comes back short. Unless the tracer finishes it, a program that does not write the rest is started again untraced.
-// So is one whose read was meant to be whole. A call that gives EINTR is made again, unless it waits for a time.
+// So is one whose read was meant to be whole. A call that gives EINTR is made again.
 
 // atomicWrite is the most that a pipe takes whole or not at all.
 const atomicWrite = 4096
@@ -151,12 +151,14 @@ func (t *tracer) interrupted(th *thread, signal syscall.Signal, admitted bool) {
 		th.endFinishing()
 	}
 	if signal == unix.SIGSTOP || signal == unix.SIGTSTP { // these do the same to any program
+		th.wait.again = th.wait.again && !th.catches(signal)
 		if th.remainder != nil && th.remainder.read {
 			th.remainder = nil
 		}
 		return
 	}
-	if repeatCall(th); th.remainder == nil || th.remainder.settled {
+	repeatCall(th)
+	if th.wait.again = th.wait.again && (!admitted || !th.catches(signal)); th.remainder == nil || th.remainder.settled {
 		return
 	}
 	if admitted && th.catches(signal) {

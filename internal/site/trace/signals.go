@@ -126,7 +126,6 @@ func signalCalls() []call {
 		{names: strings.Fields("setrlimit"), when: []seccomp.Test{seccomp.Is(0, unix.RLIMIT_CPU)}, enter: limitsCPU},
 		{names: strings.Fields("prlimit64"), when: []seccomp.Test{seccomp.Is(1, unix.RLIMIT_CPU), seccomp.Not(seccomp.Is(2, 0))}, enter: limitsCPU},
 		{names: strings.Fields("signalfd signalfd4"), enter: func(t *tracer, _ *thread) bool { t.signalfd = true; return false }},
-		{names: strings.Fields("rt_sigtimedwait rt_sigtimedwait_time64"), leave: (*tracer).waited},
 		{names: strings.Fields("rt_sigpending"), leave: (*tracer).peeked},
 	}
 }

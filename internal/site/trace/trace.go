@@ -332,6 +332,7 @@ type thread struct {
 	remainder *remainder // of its last call
 	finishing *finishing
 	feed      feed
+	wait      timedWait
 }
 
 func newTracer(opts Options, p Program) *tracer {
