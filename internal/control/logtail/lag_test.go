@@ -16,8 +16,8 @@ func TestTheThirdKeeperLeavesASiteThatLags(t *testing.T) {
 	o.lags("2", true)
 	o.acked("3", &api.TailAck{Held: 1})
 	o.expectKeepers(t, "123")
-	o.lags("0", false) // as it does once it is idle
-	o.expectKeepers(t, "123")
+	o.lags("0", false) // as it does once it is idle, when it may take only the other's place
+	o.expectKeepers(t, "013")
 }
 
 func TestAStoreLagsOnlyIfItIsMostlyLate(t *testing.T) {
