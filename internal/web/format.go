@@ -86,7 +86,7 @@ func finish(s *api.TaskStatus) string {
 		return "took " + units.Duration(time.Duration(s.GetEndedMs()-s.GetSubmittedMs())*time.Millisecond).Human()
 	}
 	if s.GetState() == client.Held {
-		return "not until released"
+		return "not while it is held"
 	}
 	if left := client.TimeLeft(s); left != "" {
 		return "in about " + left

@@ -8,8 +8,8 @@ import (
 	"io"
 	"mime"
 	"net/http"
-	"path"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -102,7 +102,7 @@ func download(w http.ResponseWriter, r *http.Request, v visit) error {
 	if at < 0 {
 		return cmp.Or(err, badRequest("job %d.%d has no output %q", task, job.GetJob(), v.query.Get("name")))
 	}
-	to := &attachment{w: w, name: fmt.Sprintf("%d.%d-%s", task, job.GetJob(), path.Base(files[at].Name)), size: files[at].Size}
+	to := &attachment{w: w, name: fmt.Sprintf("%d.%d-%s", task, job.GetJob(), strings.ReplaceAll(files[at].Name, "/", "-")), size: files[at].Size}
 	if err = v.StreamFile(r.Context(), job, job.Result(), files[at].Name, to); err == nil {
 		_, err = to.Write(nil)
 	}
@@ -148,6 +148,9 @@ func actions(s *api.TaskStatus, job *uint32) (all []action) {
 	offer := func(verb, label string, jobs uint32, cancelled bool) {
 		if label = fmt.Sprintf(label, grouped(int64(jobs))); jobs > 1 {
 			label += "s"
+		}
+		if verb == "retry" && s.GetRetryOf() != 0 { // a later retry may have run them, so the original's page has that button
+			return
 		}
 		// The key makes a second click on the same button harmless.
 		all = append(all, action{verb, label, client.NewKey(), s.GetTask(), job, cancelled})

@@ -46,5 +46,15 @@ func TestARetryThatHasBeenRetriedOffersNoRetry(t *testing.T) {
 	ada.Write(ada.Work, "p", []byte("true"))
 	ada.Run("wait", ada.Run("retry", strings.TrimSpace(task), "--send", "p"))
 	_, body := get(t, serveAs(t, g, "ada")+"task?id="+retry)
-	bugtest.Shows(t, strings.Contains(body, "Retry 1 failed job"), "3332: a retry's page offers a Retry that does nothing", body)
+	if strings.Contains(body, "Retry 1 failed job") || !strings.Contains(body, "Whole task "+strings.TrimSpace(task)) {
+		t.Errorf("its page is %s", body)
+	}
+}
+
+func TestAGroupMateIsOfferedNoCancel(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	task := g.As("ada", "higgs").Run("submit", "--", "sleep", "1000")
+	_, body := get(t, serveAs(t, g, "bob", "higgs")+"task?id="+task)
+	bugtest.Shows(t, strings.Contains(body, "Cancel 1 job"), "3332: the page offers a Cancel that is then refused", body)
 }

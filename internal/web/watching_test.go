@@ -26,8 +26,8 @@ func gatedGrid(t *testing.T) (*gridtest.Grid, string) {
 	return gridtest.Start(t, shape), shape.Mounts[0]
 }
 
-func serveAs(t *testing.T, g *gridtest.Grid, user string) (base string) {
-	proxy, secret := web.Proxy(g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: user})))
+func serveAs(t *testing.T, g *gridtest.Grid, user string, groups ...string) (base string) {
+	proxy, secret := web.Proxy(g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: user, Groups: groups})))
 	server := httptest.NewServer(proxy)
 	t.Cleanup(server.Close)
 	return server.URL + secret
