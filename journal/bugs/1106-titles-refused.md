@@ -12,4 +12,4 @@
 
 **Cost.** A misspelt label in that place, as in `m_{mas}`, is not noticed.
 
-**Still open.** A chained task's unknown names are still found only when it starts.
+**In chains.** A chained task's names are now checked at submission, against the labels of its sources' jobs (`userapi.TestAMisspeltLabelOfAChainIsRefusedBeforeItsSourceEnds`). That reads up to 10,000 plans. With more, and for keys of metadata, the check still waits for the task's start.

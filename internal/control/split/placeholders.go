@@ -188,12 +188,20 @@ func CheckBraces(spec *api.TaskSpec, variants []*catalog.Variant) error {
 	return nil
 }
 
-// CheckBracesEarly is for a task whose labels are not known yet. It refuses what no labels could mend.
-func CheckBracesEarly(spec *api.TaskSpec) error {
+// CheckBracesEarly is for a task whose labels are not known yet. It refuses what none of some labels could mend,
+// or with nil, no labels at all. Those that are false are only possible.
+func CheckBracesEarly(spec *api.TaskSpec, labels map[string]bool) error {
 	possible := map[string]string{}
+	for name, certain := range labels {
+		if certain && !spec.GetGather() && !slices.Contains(spec.GetText(), name) {
+			possible[name] = ""
+		}
+	}
 	for _, s := range newBraceCheck(spec, nil).shared {
 		for _, b := range s.braces {
-			if s.fills != nil && !slices.Contains(reserved(), b.Name) && !slices.Contains(spec.GetText(), b.Name) {
+			_, listed := labels[b.Name]
+			mayBeOne := labels == nil || listed || strings.HasPrefix(b.Name, api.MetaPrefix)
+			if mayBeOne && s.fills != nil && !slices.Contains(reserved(), b.Name) && !slices.Contains(spec.GetText(), b.Name) {
 				possible[b.Name] = ""
 			}
 		}

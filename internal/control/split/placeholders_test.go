@@ -68,7 +68,7 @@ func TestNoPlaceholderIsLeftAsText(t *testing.T) {
 func TestALabelThatSomeInputsLackIsRefused(t *testing.T) {
 	spec := &api.TaskSpec{Program: &api.Program{Command: []string{"a", "x{syst}"}}}
 	variants := []*catalog.Variant{{Labels: map[string]string{"syst": "up"}}, {}}
-	check(t, CheckBracesEarly(spec))
+	check(t, CheckBracesEarly(spec, nil))
 	check(t, CheckBraces(spec, variants[:1]))
 	if err := CheckBraces(spec, variants); err == nil || !strings.Contains(err.Error(), "some jobs have no such label") {
 		t.Errorf("got %v", err)

@@ -46,7 +46,7 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 		return nil, err
 	}
 	done, err := t.await(ctx, spec.GetInputTasks())
-	if err = cmp.Or(err, split.CheckBracesEarly(spec)); err != nil {
+	if err = cmp.Or(err, split.CheckBracesEarly(spec, possibleLabels(t.r, spec.GetInputTasks()))); err != nil {
 		return nil, err
 	}
 	if done {

@@ -205,7 +205,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 			t.info.Warnings = append(t.info.Warnings, doubtOutput(source[0], t.info.GetMerges())...)
 			warnings = t.info.GetWarnings()
 			_, err := split.Tree(source, req.GetFanIn()) // to refuse now what would fail the merge when it starts
-			return cmp.Or(err, split.CheckBracesEarly(t.info.GetSpec()), t.add(&queue.Plan{}))
+			return cmp.Or(err, split.CheckBracesEarly(t.info.GetSpec(), possibleLabels(r, t.info.GetSources())), t.add(&queue.Plan{}))
 		}
 		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
 			return err
