@@ -16,12 +16,14 @@ from typing import Any
 
 from tess import forks, parcel, receiving, trials
 from tess.chunk import Chunk
+from tess.places import mount
 from tess.witness import ANY_FILE, Evidence
 
 _MOST_ENTRIES = 10_000
 _CALL_SECONDS = 0.25  # a slower function is tried on fewer entries
 _RANGE_SECONDS = 10  # and never on a whole range that took longer
 _MOST_TRIALS = 6  # in one process, for each of the two reasons
+_LIKENESS_BYTES = 32 << 20  # of the working folder are copied for a function that writes there
 
 
 def _apart(work: Callable[[], object]) -> object:
@@ -32,11 +34,24 @@ def _apart(work: Callable[[], object]) -> object:
     except OSError as error:
         if error.errno != errno.EROFS:
             raise
-    likeness = tempfile.mkdtemp()  # a job's folder has mounts in it, so that no overlay can take its writes
-    for entry in os.scandir(os.getcwd()):
-        is_small = entry.is_file() and entry.stat().st_size < 16 << 20
-        (shutil.copy if is_small else os.symlink)(entry.path, os.path.join(likeness, entry.name))
-    os.chdir(likeness)
+    # A job's folder has mounts in it, so no overlay can take its writes. A copy takes its place.
+    working, real, likeness = os.getcwd(), tempfile.mkdtemp(dir="/dev/shm"), tempfile.mkdtemp(dir="/dev/shm")
+    mount(working, real)
+    folders, room = [""], _LIKENESS_BYTES
+    for folder in folders:
+        for entry in os.scandir(os.path.join(real, folder)):
+            name, size = os.path.join(folder, entry.name), entry.stat(follow_symlinks=False).st_size + 4096
+            if size > room or not (entry.is_dir(follow_symlinks=False) or entry.is_file(follow_symlinks=False)):
+                os.symlink(entry.path, os.path.join(likeness, name))
+                continue
+            room -= size
+            if entry.is_file():
+                shutil.copy(entry.path, os.path.join(likeness, name))
+            else:
+                os.mkdir(os.path.join(likeness, name))
+                folders.append(name)
+    mount(likeness, working)
+    os.chdir(working)
     return work()
 
 
