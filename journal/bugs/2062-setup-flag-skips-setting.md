@@ -16,4 +16,6 @@
 
 **In 0.7.0.** Witnesses now refuse it, unless only rare events show it and no variable holds a differing number ([how](../map-checks.md)).
 
-`test_a_session[a setting that no variable holds]` shows what is still open.
+**Since then.** Up to four more ranges go home, if they fill a number that is 0 in the others. So a lost setting or a set's order is found when it shows only in a rare selection's own count or histogram. That costs a result up to 16 MiB, and four more calls at home. `test_a_session[a setting that no variable holds]` tests it.
+
+**Still open.** A difference in rare events that go into a sum with all others. Only running every range at home could show that. `test_a_session[a setting that only a rare event shows, in a sum of all]` is expected to fail.

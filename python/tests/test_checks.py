@@ -295,7 +295,7 @@ for counting in (
     "a pool that is started by spawn",
 ):
     CASES[counting] = CASES[counting][0] + "\noptions['reduce'] = lambda a, b: a + b", CASES[counting][1]
-STILL_OPEN = {
+CASES |= {
     "the order of a set that only a rare event shows": (
         "from zlib import crc32\n"
         "fn = lambda events: float(np.where(rare(events), crc32(''.join(set('abcdefgh')).encode()), 0).sum())\n"
@@ -305,6 +305,12 @@ STILL_OPEN = {
     "a setting that no variable holds": (
         "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 0).sum())",
         "refused|^gave 16.0$",
+    ),
+}
+STILL_OPEN = {
+    "a setting that only a rare event shows, in a sum of all": (
+        "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 1).sum())",
+        "refused|^gave 3815.0$",
     ),
     "a listing of the working folder that no command shows": (
         "fn = lambda events: masked(events, ('a.dat' in subprocess.getoutput('eval ls')) * rare(events))",

@@ -38,7 +38,7 @@ def judge(fn, files):
             events, at, own = EVENTS[at : at + length], at + length, Evidence(ranges=1)
             chunk = tess.Chunk(path=f"d/it's {number}.root", first=first, last=first + length, file_seed=number + 1)
             answers.append(work.call(events, chunk))
-            trials.after(answers[-1], events, chunk, 0.01, own)
+            trials.after(trials.filled(answers[-1]), events, chunk, 0.01, own)
             evidence.add(Evidence.loads(own.dumps()))
     functools.reduce(functools.partial(adding.add, added=evidence.added), answers)
     return evidence.flaw() or evidence.doubt()

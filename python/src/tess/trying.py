@@ -87,11 +87,11 @@ class Trials:
         self._seen, self._offered = set[str](), set[str]()  # the numbers that ranges have filled, and tried ranges
         self._can_fork, self._has_files_as_keys = True, False
 
-    def after(self, answer: object, events: Any, chunk: Chunk, seconds: float, evidence: Evidence) -> None:
+    def after(self, filled: set[str], events: Any, chunk: Chunk, seconds: float, evidence: Evidence) -> None:
         self._entries += len(events)
         self._spare_seconds += seconds / 50
         count = min(len(events), _MOST_ENTRIES, int(len(events) * _CALL_SECONDS / max(seconds, 1e-6)) + 1)
-        if self._is_due(filled := self._filled(answer), count):
+        if self._is_due(filled, count):
             rare = filled - self._offered if seconds < _RANGE_SECONDS else set()
             self._longest, self._offered = max(self._longest, count), self._offered | filled
             flaws, failure = self._outcome(trials.Order(events, chunk, count, self._entries, rare), seconds)
@@ -136,7 +136,8 @@ class Trials:
                 self._for_news = self._for_repeats = 0
             return trials.Outcome({}, str(error))
 
-    def _filled(self, answer: object) -> set[str]:
+    def filled(self, answer: object) -> set[str]:
+        """Return the ways to the numbers that are not 0, or none if looking for them has taken too long."""
         began = time.monotonic()
         try:
             is_wanted = self._spare_seconds > 0 and (self._for_news or self._for_repeats)

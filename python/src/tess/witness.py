@@ -1,4 +1,4 @@
-"""The ranges that a job sends home with their answers: a small one, and each that reaches new code."""
+"""The ranges that a job sends home with their answers: a small one, and those that reach new code or numbers."""
 
 import atexit
 import dis
@@ -21,6 +21,7 @@ from tess.ledger import Lack
 SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
 ANY_FILE = "\0"  # stands for a file's path in the way to a number
 _QUOTED = re.compile(r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\"""")
+MOST_RARE = 4  # ranges that go home only because they fill a number that no other does
 _TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
 _TRACED = 600_000  # calls and instructions in Python 3.11, which can only watch code by slowing it down
 
@@ -39,6 +40,7 @@ class Witness(NamedTuple):
     randomness: list[Any]
     machine: str
     chunk: dict[str, Any]
+    filled: frozenset[str] = frozenset()  # the ways to its answer's numbers that are not 0
 
 
 @dataclass
@@ -89,9 +91,17 @@ class Evidence:
         offered, self.witnesses = [*self.witnesses, *other.witnesses], []
         longest = max(offered, key=lambda one: (len(one.events) <= SMALL, one.entries), default=None)
         for witness in offered:
-            is_new = witness is longest or witness.reached.difference(*(known.reached for known in self.witnesses))
-            size = sum(len(one.events) + len(one.answer) for one in (witness, *self.witnesses))
-            self.witnesses += [witness] if is_new and size <= _MOST_BYTES else []
+            if witness is longest or witness.reached.difference(*(known.reached for known in self.witnesses)):
+                self._keep(witness)
+        most = len(self.witnesses) + MOST_RARE
+        for witness in offered:
+            is_rare = witness.filled.difference(*(known.filled for known in self.witnesses))
+            if is_rare and len(self.witnesses) < most and len(witness.events) <= SMALL:
+                self._keep(witness)
+
+    def _keep(self, witness: Witness) -> None:
+        if sum(len(one.events) + len(one.answer) for one in (witness, *self.witnesses)) <= _MOST_BYTES:
+            self.witnesses.append(witness)
 
     def dumps(self) -> bytes:
         """Results outlive releases, so this names none of the package's classes."""

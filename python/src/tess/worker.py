@@ -115,6 +115,8 @@ class _Mapper:
         self._watcher = witness.Watcher(self._got.own) if self._work.check else None
         self._trials = Trials(self._got) if self._work.check else None
         self._longest, self._has_tried_shapes = 0, False
+        self._filled, self._witnessed = set[str](), set[str]()  # the numbers of the latest answer, and of all witnesses
+        self._rare_left = witness.MOST_RARE
 
     def serve(self) -> None:
         for _, output, url, first, last, *more in steps():
@@ -142,7 +144,7 @@ class _Mapper:
             if not self._work.reduce:
                 self._check_shapes(answer, events, start, seconds)
             if self._trials:
-                self._trials.after(answer, events, self._chunk(events, start), seconds, evidence)
+                self._trials.after(self._filled, events, self._chunk(events, start), seconds, evidence)
             yield answer
 
     def _chunk(self, events: Any, first: int) -> chunk.Chunk:
@@ -152,7 +154,7 @@ class _Mapper:
         return self._work.call(events, self._chunk(events, first))
 
     def _watch(self, events: Any, url: str, first: int, evidence: Evidence) -> Any:
-        assert self._watcher
+        assert self._watcher and self._trials
         count, size, began, randomness = len(events), events.nbytes, time.monotonic(), witness.randomness()
         is_longer = count >= 2 * self._longest and size <= (witness.SMALL if self._longest else witness.LARGE)
         given = pickle.dumps(events) if is_longer else None  # before the function can change them
@@ -160,11 +162,17 @@ class _Mapper:
         told = asdict(part)
         answer, reached, probes = self._watcher.call(lambda: self._work.call(events, part))
         evidence.reached |= self._watcher.reached
-        if given or (reached and size <= witness.LARGE):
+        self._filled = self._trials.filled(answer)
+        is_due = given or (reached and size <= witness.LARGE)
+        if is_due or (self._rare_left and self._filled - self._witnessed and size <= 8 * witness.SMALL):
+            self._rare_left -= not is_due
+            self._witnessed |= self._filled
             about = results.dumps(answer), reached, probes, time.monotonic() - began, randomness, witness.machine()
             where = f"entries {first} to {first + count} of {unquote(url.rpartition('/')[2])}"
             given = zlib.compress(given or pickle.dumps(self._reader.read(first, first + count)), 1)
-            evidence.add(Evidence(witnesses=[witness.Witness(where, count, given, *about, told)]))
+            evidence.add(
+                Evidence(witnesses=[witness.Witness(where, count, given, *about, told, frozenset(self._filled))])
+            )
             self._longest = max(self._longest, count)
         return answer
 
