@@ -198,6 +198,25 @@ func (f *Folder) Tidy(ctx context.Context) error {
 	return f.backend.tidy(ctx, f.path)
 }
 
+// expect counts a wait that may rightly be long as progress, for so long at most.
+func (f *Folder) expect(ctx context.Context, limit time.Duration) (done func()) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(time.Second / 4):
+				f.moved()
+			}
+		}
+	}()
+	return cancel
+}
+
+// settling is how long storage may take to sync or join a file that it has been sent.
+func (w write) settling() time.Duration { return time.Duration(w.Size>>22) * time.Second }
+
 // source gives the bytes to write. It fails before the last if any was wrong.
 func (w write) source(ctx context.Context) (io.ReadCloser, error) {
 	r, err := w.Open()

@@ -170,7 +170,9 @@ func (d directory) stage(ctx context.Context, w write) error {
 		return err
 	}
 	if err = pour(f, source, w.Size); err == nil && w.Size > 0 {
+		done := w.in.expect(ctx, w.settling())
 		err = durable.Sync(f)
+		done()
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err

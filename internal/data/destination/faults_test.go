@@ -145,3 +145,26 @@ func TestAnUploadToS3ShowsProgressWhileItIsSent(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForAChecksumCountsAsProgress(t *testing.T) {
+	t.Parallel()
+	moves := make(chan bool)
+	url, _ := davServer(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Want-Digest") != "" {
+			select {
+			case <-moves:
+			case <-r.Context().Done():
+				t.Error("it waited in silence")
+			}
+		}
+		return false
+	})
+	f := folderAt(t, &api.Destination{Url: url})
+	f.moved = func() {
+		select {
+		case moves <- true:
+		default:
+		}
+	}
+	check(t, f.Put(t.Context(), Small("a", make([]byte, 2*smallFile)), false))
+}

@@ -136,6 +136,7 @@ func (s s3) writeInParts(ctx context.Context, w write, source io.Reader, conditi
 	var done struct {
 		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
 	}
+	defer w.in.expect(ctx, w.settling())()
 	if err := s.ask(ctx, complete, &done); err != nil {
 		return err
 	}

@@ -132,6 +132,7 @@ func (d *webDAV) verify(ctx context.Context, w write, sent uint32) error {
 	if w.Size > smallFile {
 		ask, cancel := context.WithTimeout(ctx, checksumPatience)
 		defer cancel()
+		defer w.in.expect(ctx, checksumPatience)()
 		if found, err := d.call(ask, request{method: http.MethodHead, url: d.url(w.part), header: http.Header{"Want-Digest": {"adler32"}}}); err == nil {
 			if kept := remote.Adler32(found.Response); kept != nil && *kept == sent && found.ContentLength == w.Size {
 				return nil
