@@ -151,9 +151,9 @@ func (r *reader) ReadAt(p []byte, offset int64) (n int, err error) {
 	if head := r.manifest.Head(); offset < int64(len(head)) {
 		n = copy(p, head[offset:])
 	}
-	for files := r.manifest.Files; n < len(p); {
+	for n < len(p) {
 		at := offset + int64(n)
-		f := files[sort.Search(len(files), func(i int) bool { return files[i].Offset+files[i].Size > at })]
+		f := r.fileAt(at)
 		name := path.Join(r.subfolder, f.Name)
 		if r.body == nil || r.next != at || at == r.end {
 			r.drop()
@@ -179,6 +179,11 @@ func (r *reader) ReadAt(p []byte, offset int64) (n int, err error) {
 		n += len(piece)
 	}
 	return n, nil
+}
+
+func (r *reader) fileAt(offset int64) parcel.File {
+	files := r.manifest.Files
+	return files[sort.Search(len(files), func(i int) bool { return files[i].Offset+files[i].Size > offset })]
 }
 
 func (r *reader) drop() {

@@ -237,14 +237,13 @@ func (s *server) download(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	object, err := shelf{s}.Open(r.Context(), id)
+	object, err := shelf{s}.open(r.Context(), id, func() func() { return liveness.Beat(w, s.patience()).Stop })
 	if err != nil {
 		fail(w, err)
 		return
 	}
 	defer object.Close()
-	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(w, r, "", time.Time{}, object)
+	object.ServeHTTP(w, r)
 }
 
 func (s *server) suspect(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {

@@ -18,6 +18,11 @@ import (
 type shelf struct{ s *server }
 
 func (h shelf) Open(ctx context.Context, id packs.ID) (courier.Object, error) {
+	return h.open(ctx, id, func() func() { return func() {} })
+}
+
+// open calls waits when it turns to a destination.
+func (h shelf) open(ctx context.Context, id packs.ID, waits func() (done func())) (courier.Object, error) {
 	own, err := h.s.disk.Open(id)
 	if err == nil {
 		return courier.Object{SectionReader: own.SectionReader, Closer: own}, nil
@@ -25,6 +30,7 @@ func (h shelf) Open(ctx context.Context, id packs.ID) (courier.Object, error) {
 	if dead, _ := h.s.disk.Deleted(id.Key); !dead {
 		return courier.Object{}, err
 	}
+	defer waits()()
 	_, object, err := h.s.courier.Recall(ctx, id.Key)
 	if errors.Is(err, courier.ErrNowhere) {
 		err = packs.ErrDeleted

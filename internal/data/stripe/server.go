@@ -135,6 +135,7 @@ func (a *stripedAnswer) WriteHeader(status int) {
 	a.Header().Del("Content-Length")
 	a.Header().Set(sizeHeader, size)
 	a.ResponseWriter.WriteHeader(status)
+	_ = http.NewResponseController(a.ResponseWriter).Flush() // the body may be long in coming
 	source, pipe := io.Pipe()
 	a.out, a.pipe = &splitter{source: source}, pipe
 	a.sending.Go(func() { source.CloseWithError(send(a.ResponseWriter, a.out)) })

@@ -12,6 +12,9 @@ import (
 	"time"
 )
 
+// HaltingHeader says that an answer's body waits for storage outside the grid, so that a silence in it does not show its server to be dead.
+const HaltingHeader = "Tess-Halting"
+
 // Client sends requests to the servers of one role, and remembers which of them have failed, whatever protocol found that out.
 // It is safe for concurrent use.
 type Client struct {
@@ -97,6 +100,11 @@ func (c *Client) send(req *http.Request, patience, avoidFor time.Duration) (*htt
 	if err != nil {
 		defer cancel(nil)
 		return nil, call.fail(err)
+	}
+	if resp.Header.Get(HaltingHeader) != "" {
+		call.watchdog.Stop()
+		call.watchdog = Watch(cancel, Limit{stuck, nil, ErrSilent})
+		context.AfterFunc(ctx, call.watchdog.Stop)
 	}
 	call.watchdog.Pause()
 	call.server.heard.Add(1)
