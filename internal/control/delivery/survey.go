@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -13,13 +14,17 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/data/placement"
 )
+
+var errUnheard = errors.New("does not answer")
 
 // markTop has a store mark the top of a destination at which it has seen no mark, unless that may be an empty mount point.
 func (svc *Service) markTop(ctx context.Context, to *api.Destination, store string) error {
 	probe := rand.Text()
 	var others []string
-	for _, n := range svc.liveStores() {
+	live := svc.liveStores()
+	for _, n := range svc.Front.Directory().Servers(api.Role_ROLE_STORE, "") {
 		if n.GetName() != store && !hasAnotherThere(svc.Front.Directory().GetLayout(), to, n.GetName()) {
 			others = append(others, n.GetName())
 		}
@@ -32,7 +37,13 @@ func (svc *Service) markTop(ctx context.Context, to *api.Destination, store stri
 		return err
 	}
 	return survey(to, delivered, store, others, func(store string, step api.Survey_Step) (*api.TopView, error) {
+		if !placement.Among(live, &api.Node{Name: store}) {
+			return nil, fmt.Errorf("%s %w", store, errUnheard)
+		}
 		result, err := svc.ask(ctx, store, &api.DeliveryOrder{Destination: to, Survey: &api.Survey{Step: step, Probe: probe}}, nil)
+		if result == nil {
+			return nil, fmt.Errorf("%s %w", store, errUnheard)
+		}
 		return result.GetTop(), err
 	})
 }
@@ -72,11 +83,11 @@ func survey(to *api.Destination, delivered bool, store string, others []string, 
 	} else if own.GetWasMarked() {
 		return doubt(lost)
 	}
-	views := make([]*api.TopView, len(others))
+	views, failures := make([]*api.TopView, len(others)), make([]error, len(others))
 	look := func() {
 		var all sync.WaitGroup
 		for i, other := range others {
-			all.Go(func() { views[i], _ = ask(other, api.Survey_STEP_LOOK) }) // one that has no such folder has no say
+			all.Go(func() { views[i], failures[i] = ask(other, api.Survey_STEP_LOOK) }) // one that has no such folder has no say
 		}
 		all.Wait()
 	}
@@ -96,9 +107,14 @@ func survey(to *api.Destination, delivered bool, store string, others []string, 
 			differ = append(differ, others[i])
 		}
 	}
+	for i, other := range others {
+		if agree == 1 && !own.GetUsed() && to.ReachedBy(other) && errors.Is(failures[i], errUnheard) {
+			differ = append(differ, other+" (which does not answer)")
+		}
+	}
 	if agree <= len(differ) {
 		_, _ = ask(store, api.Survey_STEP_DISCARD) // one that is left does no harm
-		return doubt("is another folder than for " + strings.Join(differ, ", "))
+		return doubt("is not seen by " + strings.Join(differ, ", "))
 	}
 	_, err = ask(store, api.Survey_STEP_CONFIRM)
 	look() // so that all remember it

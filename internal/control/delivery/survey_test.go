@@ -10,13 +10,14 @@ import (
 )
 
 func TestATopIsMarkedOnlyIfTheStoresAgreeOnIt(t *testing.T) {
-	// Each letter is what one store has at the path: an empty folder, another, a used one, a marked one, or none. The first would mark its own.
+	// Each letter is what one store has at the path: an empty folder, another, a used one, a marked one, or none; ? is silent. The first would mark its own.
 	for _, c := range []struct {
 		sees        string
 		alone, want bool
 	}{
 		{"eee", false, true}, {"eea", false, true}, {"e--", true, true}, {"uea", true, true},
 		{"eaa", false, false}, {"eaa", true, false}, {"eu", true, false}, {"uee", false, false}, {"eem", false, false},
+		{"e?", false, false}, {"e?", true, true}, {"u?", false, true}, {"ee?", false, true},
 	} {
 		folders := map[byte]*api.TopView{'e': {}, 'a': {}, 'u': {Used: true}, 'm': {WasMarked: true}}
 		to, marked := &api.Destination{}, false
@@ -25,7 +26,9 @@ func TestATopIsMarkedOnlyIfTheStoresAgreeOnIt(t *testing.T) {
 		}
 		err := survey(to, false, "0", []string{"1", "2"}[:len(c.sees)-1], func(store string, step api.Survey_Step) (*api.TopView, error) {
 			folder := folders[c.sees[store[0]-'0']]
-			if folder == nil {
+			if c.sees[store[0]-'0'] == '?' {
+				return nil, errUnheard
+			} else if folder == nil {
 				return nil, fs.ErrNotExist
 			} else if step != api.Survey_STEP_LOOK {
 				folder.Probed, marked = step == api.Survey_STEP_PUT, step == api.Survey_STEP_CONFIRM
