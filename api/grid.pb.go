@@ -266,7 +266,7 @@ type Node struct {
 	CapacityBytes int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"` // a cache's weight in rendezvous hashing
 	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`                                // takes nothing new, and still answers for what it has
 	Vocabulary    uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`                            // of a store, as it last joined; 0 if no leader has noted it
-	EmptiedMs     int64                  `protobuf:"varint,9,opt,name=emptied_ms,json=emptiedMs,proto3" json:"emptied_ms,omitempty"`             // when a store last came back with an empty folder
+	EmptiedMs     int64                  `protobuf:"varint,9,opt,name=emptied_ms,json=emptiedMs,proto3" json:"emptied_ms,omitempty"`             // when a store last came back with an empty folder or disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,8 +1382,9 @@ func (x *JoinRequest) GetFolder() *ServerFolder {
 type ServerFolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Mount         []byte                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`  // the mount point that it is under
-	Empty         bool                   `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"` // it had no identity
+	Mount         []byte                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`                           // the mount point that it is under
+	Empty         bool                   `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`                          // it had no identity
+	BlankDisk     bool                   `protobuf:"varint,4,opt,name=blank_disk,json=blankDisk,proto3" json:"blank_disk,omitempty"` // at this start, a further disk had no objects
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1436,13 @@ func (x *ServerFolder) GetMount() []byte {
 func (x *ServerFolder) GetEmpty() bool {
 	if x != nil {
 		return x.Empty
+	}
+	return false
+}
+
+func (x *ServerFolder) GetBlankDisk() bool {
+	if x != nil {
+		return x.BlankDisk
 	}
 	return false
 }
@@ -3081,11 +3089,13 @@ const file_api_grid_proto_rawDesc = "" +
 	"\adenials\x18\x06 \x01(\v2\x12.tess.v1.DirectoryR\adenials\x12\x12\n" +
 	"\x04host\x18\a \x01(\tR\x04host\x12\x1a\n" +
 	"\bfallback\x18\b \x01(\bR\bfallback\x12-\n" +
-	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\"N\n" +
+	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\"m\n" +
 	"\fServerFolder\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\fR\x05mount\x12\x14\n" +
-	"\x05empty\x18\x03 \x01(\bR\x05empty\"\xca\x01\n" +
+	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x1d\n" +
+	"\n" +
+	"blank_disk\x18\x04 \x01(\bR\tblankDisk\"\xca\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +

@@ -45,8 +45,11 @@ type shipment struct {
 
 // self is this store as placement sees it.
 func (s *server) self() *api.Node {
-	return &api.Node{Name: s.Name, Region: s.Region, Site: s.Site, Draining: s.draining()}
+	return &api.Node{Name: s.Name, Region: s.Region, Site: s.site(), Draining: s.draining()}
 }
+
+// site goes by the directory, since a store whose folder is full cannot start again when it is given another.
+func (s *server) site() string { return s.Directory().Node(s.Name).GetSite() }
 
 func (s *server) partners(key string) []*api.Node {
 	return placement.Partners(s.Directory(), s.self(), key)

@@ -32,7 +32,7 @@ var errPeerChanged = errors.New("a store has joined, stopped or started again")
 // survey asks about every object whenever the view has changed. A store that is away for a moment only interrupts it.
 func (s *server) survey(ctx context.Context) error {
 	var target *view
-	var after packs.ID
+	var at lap
 	done := false
 	return s.every(ctx, func() bool {
 		now := s.view.Load()
@@ -42,27 +42,46 @@ func (s *server) survey(ctx context.Context) error {
 		if !now.equal(target) || done && s.backlog.needsSurvey() {
 			s.surveys.Add(1)
 			s.backlog.surveyBegins()
-			target, after, done = now, packs.ID{}, false
+			target, at, done = now, lap{after: at.after, end: at.after.Key}, false
 		}
 		if done {
 			return false
 		}
-		objects, err := s.disk.List(after, batchesAtOnce*surveyBatch)
+		objects, err := s.disk.List(at.after, batchesAtOnce*surveyBatch)
 		if err == nil {
 			err = s.surveyObjects(ctx, now, objects)
 		}
 		switch {
 		case err != nil:
 			return false
-		case len(objects) > 0:
-			after = objects[len(objects)-1].ID
-		default:
+		case at.pass(objects):
 			done = true
 			s.backlog.surveyEnds()
 			s.surveyed.Store(now)
 		}
 		return true
 	})
+}
+
+// A lap goes once round the objects. It begins where the last was broken off, or a store that comes and goes would keep repair from the later ones.
+type lap struct {
+	after   packs.ID
+	end     string // the key at which it began
+	wrapped bool
+}
+
+// pass moves on past the objects that follow l.after, and reports whether the lap is over.
+func (l *lap) pass(objects []packs.Object) (over bool) {
+	if len(objects) == 0 {
+		over, l.after, l.wrapped = l.wrapped || l.end == "", packs.ID{}, true
+	} else {
+		l.after = objects[len(objects)-1].ID
+		over = l.wrapped && l.after.Key > l.end
+	}
+	if over {
+		*l = lap{}
+	}
+	return over
 }
 
 func (s *server) surveyObjects(ctx context.Context, v *view, objects []packs.Object) error {
@@ -197,7 +216,7 @@ func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []pa
 			return nil, errPeerChanged
 		}
 	}
-	found, self := make([]holding, len(ids)), &api.Node{Name: s.Name, Region: s.Region, Site: s.Site}
+	found, self := make([]holding, len(ids)), &api.Node{Name: s.Name, Region: s.Region, Site: s.site()}
 	for i := range found {
 		h := &found[i]
 		h.uploading = slices.Contains(uploading, i)

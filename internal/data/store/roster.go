@@ -50,6 +50,9 @@ func (r *roster) claim(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := os.Stat(filepath.Join(dir, objectsFolder)); errors.Is(err, fs.ErrNotExist) {
+		r.NoteBlankDisk()
+	}
 	lock, err := dirlock.Dir(dir)
 	if err == nil {
 		if err = r.MarkAsOwn(dir); err == nil {

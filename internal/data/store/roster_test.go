@@ -74,3 +74,14 @@ func TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart(t *testing.T) {
 	}
 	g.mustRead(all)
 }
+
+func TestAStoreThatFindsADiskEmptyCountsAsEmptied(t *testing.T) {
+	t.Parallel()
+	r := newRack(t)
+	emptied := func() int64 { return r.Directory().Node(r.many.Name).GetEmptiedMs() }
+	r.many.stop()
+	before := emptied()
+	check(t, os.Rename(r.many.disks[0].Dir, filepath.Join(waittest.QuietDir(t), "disk")))
+	r.start(r.many)
+	waittest.Until(t, "the directory says so", func() bool { return emptied() > before })
+}
