@@ -180,8 +180,8 @@ func describeRestore(found *logtail.Recovered) string {
 	case found.Whole:
 		return restored + ": nothing that anybody was told is lost."
 	case found.Unwitnessed:
-		return restored + ". Every store has been down since it last heard the matchmakers, and no origin, cache or relay answers. The grid may have gone further with other stores, " +
-			skipped + "\nIf you added stores, restore again with --store HOST:PORT. To keep the ids, restore again with one of those servers running."
+		return restored + ". Every server that answers has been down since it last heard the matchmakers. The grid may have gone further with other stores, " +
+			skipped + "\nIf you added stores, restore again with --store HOST:PORT. To keep the ids, restore again with every origin, cache and relay running."
 	case found.From != "":
 		return restored + ". The grid may have gone further, " + skipped
 	}

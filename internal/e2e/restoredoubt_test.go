@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -204,4 +205,40 @@ func TestARestoreBearsALinkThatStalls(t *testing.T) {
 	})
 	restoreFrom(t, g, "b", "--proxy", proxy)
 	checkPrecious(t, g, task)
+}
+
+func TestAfterTheStoresHaveRestartedARestoreVouchesOnlyWithWitnesses(t *testing.T) {
+	t.Parallel()
+	g := gridtest.PrepareBehind(t, gridtest.Small(), func(string) string { return "" })
+	members, stores := named(g, "matchmaker"), named(g, "store")
+	others := slices.Concat(named(g, "origin"), named(g, "cache"), named(g, "relay"))
+	g.Run("admin", "backup", "b", "--dir", g.Process(members[0]).Dir) // which names no other server
+	startAll(t, g)
+	awaitHealthy(g)
+	expect := func(when string, whole bool) {
+		wipe(t, g, members...)
+		if _, said, code := g.Try(restoreInto(g, "b", "--store", g.Process(stores[0]).Address)...); code != 0 || strings.Contains(said, nothingLost) != whole {
+			t.Errorf("%s it exits %d: %s", when, code, said)
+		}
+	}
+	restart := func(names ...string) {
+		for _, name := range names {
+			g.Kill(name)
+			startNodes(t, g, name)
+			g.Eventually(name+" listens", func() bool {
+				conn, err := net.Dial("tcp", g.Process(name).Address)
+				return err == nil && conn.Close() == nil
+			})
+		}
+	}
+	wipe(t, g, members...)
+	restart(stores...)
+	expect("with the others running on", true)
+	for _, name := range others {
+		g.Kill(name)
+	}
+	restart(others[0])
+	expect("with one that was down too", false)
+	restart(others[1:]...)
+	expect("with all of them back", true)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The grid began to wait for the stores' copy of the log as soon as two could keep it.
 
-**Fix.** It begins once three keep it, or all if there are fewer. Failing the check was rejected, since the manual has the operator wait for it before the next server.
+**Fix.** It begins once three keep it, or no store of 0.6 is running. Failing the check was rejected, since the manual has the operator wait for it before the next server.
 
 **Test.** `TestAnUpgradedGridWaitsForTheStoresOnlyOnceItCanLoseOne`.
 

@@ -72,10 +72,14 @@ func (s *Succession) overtaken(name string, store *api.TailStanding, askedMs int
 		return true
 	case i >= 0:
 		return store.Last.Compare(s.Of) > 0 || i < len(s.LedMs) && store.LedMs > s.LedMs[i]
+	case s.GetMadeMs() == 0:
+		return false
+	case store.NowMs == 0: // one of release 0.7 cannot say
+		return store.Last != nil
 	}
 	// Each span is by one clock. If that has jumped, the worst is that the restore must be made again with the store in reach.
 	unled := store.NowMs - store.LedMs
-	return s.GetMadeMs() != 0 && store.LedMs != 0 && unled >= 0 && unled < askedMs-s.MadeMs
+	return store.LedMs != 0 && unled >= 0 && unled < askedMs-s.MadeMs
 }
 
 // allRestarted reports whether every store has been down since it last heard a leader, who may have gone on with new ones meanwhile.

@@ -34,6 +34,9 @@ func TestARestoreThatForgetsGivesWayToAGroupThatHasWorkedSince(t *testing.T) {
 	const made, asked, skew = 1000, 5000, 700_000
 	s := &Succession{Stores: []string{"heard"}}
 	s.date(map[string]*api.TailStanding{"heard": {LedMs: skew + made - 1}}, made)
+	if !s.overtaken("unheard", &api.TailStanding{Last: &api.TailPoint{Index: 1}}, asked) {
+		t.Error("it takes the log of a store that keeps no time")
+	}
 	for _, name := range []string{"heard", "unheard"} {
 		for led, want := range map[int64]bool{0: false, skew + made - 1: false, skew + made + 1: true} {
 			if s.overtaken(name, &api.TailStanding{LedMs: led, NowMs: skew + asked}, asked) != want {

@@ -56,6 +56,7 @@ type store struct {
 	fenced   bool   // it has been claimed at some time
 	resumes  bool   // the leader's log has what it lacks
 	short    bool   // of room
+	owed     uint64 // the index up to which it is to be sent the log even if it is not chosen, since it counts as damaged until then
 	lagging  bool
 	chosen   bool
 	held     uint64 // 0 unless it has acknowledged entries since it was claimed
@@ -147,6 +148,9 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 		return errOtherLeader
 	}
 	o.store(name).approved = true
+	if s.Damaged {
+		o.store(name).owed = committed
+	}
 	o.noteKept(s.Kept)
 	if s.Committed.CompareGroup(o.self) == 0 {
 		o.heardTerm = max(o.heardTerm, s.Committed.GetTerm())
@@ -241,7 +245,7 @@ func (o *office) choose() {
 // keeps reports whether a store is to be sent entries. One that is no longer chosen goes on until its successor has begun.
 func (o *office) keeps(name string) bool {
 	s := o.store(name)
-	return o.inOffice() && (s.chosen || s.held > 0 && o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0)
+	return o.inOffice() && (s.chosen || s.owed > 0 && !s.short || s.held > 0 && o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0)
 }
 
 // resume returns the entry after which a store is to be sent the log, or nil if it needs the state. holds asks the leader's log.
@@ -273,6 +277,9 @@ func limit(small bool, committed uint64) uint64 {
 // acked notes how far a store has this leader's log.
 func (o *office) acked(name string, ack *api.TailAck) {
 	s := o.store(name)
+	if ack.Held >= s.owed {
+		s.owed = 0
+	}
 	if s.held = ack.Held; s.short != ack.Short {
 		s.short = ack.Short
 		o.choose()
@@ -312,7 +319,8 @@ func (o *office) keeping() bool {
 
 // mayRequire reports whether an upgraded grid can begin to wait for the stores, and still bear the loss of one as it did before.
 func (o *office) mayRequire() bool {
-	return o.keeping() && o.count(func(s *store) bool { return s.held > 0 }) >= min(keepers, len(o.stores))
+	mayBeOld := func(s *store) bool { return !mayKeep(s) || errors.Is(s.trouble, errUntried) }
+	return o.keeping() && (o.count(mayBeOld) == 0 || o.count(func(s *store) bool { return s.held > 0 }) >= keepers)
 }
 
 // stalled says why waiting for the stores is of no use at present, if so.

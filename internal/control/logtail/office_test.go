@@ -146,6 +146,9 @@ func TestAnUpgradedGridWaitsForTheStoresOnlyOnceItCanLoseOne(t *testing.T) {
 	if o.acked("1", &api.TailAck{Held: 1}); o.mayRequire() {
 		t.Error("it rests on the only two that can keep the log")
 	}
+	if o.lost("2", errBroken); !o.mayRequire() {
+		t.Error("it does without the log for the sake of a store that is dead")
+	}
 	o.claimed("2", false)
 	if o.acked("2", &api.TailAck{Held: 1}); !o.mayRequire() {
 		t.Error("it does without the log though three keep it")
@@ -180,4 +183,16 @@ func TestASmallGroupWorksOnARegionsStores(t *testing.T) {
 	o.lost("0", errBroken)
 	o.lost("1", errBroken)
 	bugtest.Shows(t, o.stalled() != nil, "4063: it confirms nothing, though two stores are up", o.stalled())
+}
+
+func TestADamagedCopyIsMendedThoughThreeOthersKeepTheLog(t *testing.T) {
+	o := following("a", "b", "c", "d")
+	for _, name := range []string{"0", "1", "2"} {
+		o.acked(name, &api.TailAck{Held: 9})
+	}
+	check(o.judge("3", &api.TailStanding{Damaged: true}, 9, 0))
+	o.acked("3", &api.TailAck{Held: 8})
+	o.expectKeepers(t, "0123")
+	o.acked("3", &api.TailAck{Held: 9})
+	o.expectKeepers(t, "012")
 }

@@ -23,6 +23,7 @@ import (
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
 )
 
 // Options say which stores a restore asks.
@@ -77,7 +78,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 	}
 	defer v.transport.CloseIdleConnections()
 	r := &Recovered{State: backup}
-	v.askWitnesses(ctx)
+	v.askWitnesses(ctx, v.directory)
 	for o.BackupOnly && slices.ContainsFunc(v.silent(), v.unasked) {
 		v.ask(ctx)
 	}
@@ -90,9 +91,11 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 			return nil, err
 		}
 		v.learn(r.Registry.GetDirectory())
-		v.askWitnesses(ctx)
+		v.askWitnesses(ctx, r.Registry.GetDirectory())
 	}
-	lost := len(slices.DeleteFunc(v.stores(), func(n *api.Node) bool { return !slices.Contains(o.Without, n.Name) }))
+	lost := len(slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(o.Without))), func(name string) bool {
+		return !slices.ContainsFunc(v.stores(), func(n *api.Node) bool { return n.Name == name })
+	}))
 	unheard := o.BackupOnly || lost > 0
 	if !unheard && len(furthest(v.heard)) == 0 && backup.Ledger.GetRequired() {
 		return nil, errors.New("no store has the log that followed this backup. If they have lost it, give --backup-only")
@@ -129,7 +132,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 func (v *survey) vouch(r *Recovered, unheard int) {
 	// Two stores had all that was told, so one may be lost.
 	if unheard+forgetful(v.heard) <= 1 && r.Poison == nil && len(furthest(v.heard)) > 0 && r.Ledger.GetRequired() {
-		r.Unwitnessed = v.hearsay == nil && allRestarted(v.heard)
+		r.Unwitnessed = allRestarted(v.heard) && !v.witnessed(r.Registry.GetDirectory())
 		r.Whole = !r.Unwitnessed
 	}
 }
@@ -148,7 +151,8 @@ type survey struct {
 	at        map[string]string            // the address at which each was heard
 	answers   map[string]error             // by address
 	hearsay   *api.Directory               // the newest that a witness gave
-	witnesses map[string]bool              // the addresses that askWitnesses has tried
+	seats     map[seat]bool                // the entries of directories for which some store has answered
+	witnesses map[seat]node.Roll           // all that askWitnesses has tried
 	led       bool                         // some store has a leader at work
 }
 
@@ -166,8 +170,8 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 	}
 	pass, err := auth.CA{Key: grid.CaKey}.Pass()
 	return &survey{
-		Options: o, dialer: dialer, witnesses: map[string]bool{}, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, rollPass: rollPass, sealer: grid.CaKey, directory: grid.Directory,
-		heard: map[string]*api.TailStanding{}, at: map[string]string{}, answers: map[string]error{},
+		Options: o, dialer: dialer, witnesses: map[seat]node.Roll{}, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, rollPass: rollPass, sealer: grid.CaKey, directory: grid.Directory,
+		heard: map[string]*api.TailStanding{}, at: map[string]string{}, answers: map[string]error{}, seats: map[seat]bool{},
 	}, err
 }
 
@@ -189,7 +193,7 @@ func (v *survey) silent() []*api.Node {
 			nodes = append(nodes, &api.Node{Address: address})
 		}
 	}
-	return slices.DeleteFunc(nodes, func(n *api.Node) bool { return v.at[n.Name] != "" || slices.Contains(v.Without, n.Name) })
+	return slices.DeleteFunc(nodes, func(n *api.Node) bool { return v.seats[seatOf(n)] || slices.Contains(v.Without, n.Name) })
 }
 
 // ask calls each silent store once.
@@ -208,12 +212,29 @@ func (v *survey) ask(ctx context.Context) {
 				name, err = n.Name, nil
 			}
 			if v.answers[n.Address] = err; err == nil && name != "" && !slices.Contains(v.Without, name) {
-				v.heard[name], v.at[name], v.led = standing, n.Address, v.led || standing.GetLed()
-				v.learn(standing.GetDirectory())
+				v.note(seat{name, n.Address}, standing)
 			}
 		})
 	}
 	calls.Wait()
+}
+
+// A seat is a server on one machine. Its name alone may have gone to another folder.
+type seat struct{ name, address string }
+
+func seatOf(n *api.Node) seat { return seat{n.GetName(), n.GetAddress()} }
+
+// note takes a store's answer. Of two with one name, the one that was last in the grid counts.
+func (v *survey) note(from seat, standing *api.TailStanding) {
+	d := standing.GetDirectory()
+	if first, twice := v.heard[from.name]; !twice || d.GetEpoch() > first.GetDirectory().GetEpoch() {
+		v.heard[from.name], v.at[from.name] = standing, from.address
+	}
+	v.seats[from], v.led = true, v.led || standing.GetLed()
+	if listed := d.Node(from.name); listed != nil { // where it was, if it has moved with its folder
+		v.seats[seatOf(listed)] = true
+	}
+	v.learn(d)
 }
 
 func (v *survey) unasked(n *api.Node) bool {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -103,14 +102,13 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 	if now := time.Now(); !now.After(founded) {
 		return nil, fmt.Errorf("this machine's clock says %s, which is before the grid was made; a restore that lacks a store's log needs a right clock", now.Format(time.DateTime))
 	}
-	// Any seed may have been given under a key that the state knows, even under that of a task which has yet to start.
-	lost := queue.Spent{Seeds: &api.Seeds{Key: rand.Uint64()}}
+	var lost queue.Spent
 	if f := found.Forgotten; f != nil {
 		if lost.Versions = f.Spent.Versions; f.Whole {
-			lost.Seeds = cmp.Or(f.Spent.Seeds, lost.Seeds)
+			lost = f.Spent
 		}
 	}
-	return queue.EncodeRestored(founded, lost)
+	return queue.EncodeRestored(founded, lost, rand.Uint64)
 }
 
 // A scratch is the folder in which a restore builds states.

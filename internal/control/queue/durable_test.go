@@ -60,7 +60,7 @@ func TestARestoreChargesForNoUploadThatNothingUses(t *testing.T) {
 	}
 	used, unused := reserve(1), reserve(100)
 	m.check(submit(used))
-	encoded, err := EncodeRestored(m.now, Spent{})
+	encoded, err := EncodeRestored(m.now, Spent{}, func() uint64 { return 1 })
 	m.check(err)
 	restored := &Command{}
 	m.check(proto.Unmarshal(encoded, restored))

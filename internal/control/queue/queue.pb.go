@@ -4449,7 +4449,8 @@ type Restored struct {
 	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"`                    // also skips dataset versions, lifts tombstones of the lost history, and forgets unused reservations
 	FoundedMs     int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"` // when the grid was made, which all of its backups agree on
 	Seeds         *api.Seeds             `protobuf:"bytes,3,opt,name=seeds,proto3" json:"seeds,omitempty"`                           // the next that a task is to get
-	Versions      uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"`                    // the highest of a dataset that the lost history is known to have given
+	RangeSeeds    *api.Seeds             `protobuf:"bytes,5,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"`
+	Versions      uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"` // the highest of a dataset that the lost history is known to have given
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4501,6 +4502,13 @@ func (x *Restored) GetFoundedMs() int64 {
 func (x *Restored) GetSeeds() *api.Seeds {
 	if x != nil {
 		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Restored) GetRangeSeeds() *api.Seeds {
+	if x != nil {
+		return x.RangeSeeds
 	}
 	return nil
 }
@@ -5650,12 +5658,14 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"namesHolds\x12\x1b\n" +
 	"\tdue_holds\x18o \x03(\x04R\bdueHolds\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\x87\x01\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\xb8\x01\n" +
 	"\bRestored\x12\x1a\n" +
 	"\bthorough\x18\x01 \x01(\bR\bthorough\x12\x1d\n" +
 	"\n" +
 	"founded_ms\x18\x02 \x01(\x03R\tfoundedMs\x12$\n" +
-	"\x05seeds\x18\x03 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12\x1a\n" +
+	"\x05seeds\x18\x03 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12/\n" +
+	"\vrange_seeds\x18\x05 \x01(\v2\x0e.tess.v1.SeedsR\n" +
+	"rangeSeeds\x12\x1a\n" +
 	"\bversions\x18\x04 \x01(\x04R\bversions\"\x86\x01\n" +
 	"\rArchiveVisits\x12\x12\n" +
 	"\x04week\x18\x01 \x01(\rR\x04week\x12\x16\n" +
@@ -5896,18 +5906,19 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	37, // 81: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
 	66, // 82: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
 	70, // 83: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	46, // 84: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	74, // 85: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	48, // 86: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	74, // 87: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	53, // 88: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	70, // 89: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	70, // 90: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	70, // 84: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	46, // 85: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	74, // 86: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	48, // 87: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	74, // 88: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	53, // 89: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	70, // 90: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	70, // 91: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }

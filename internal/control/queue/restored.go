@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -62,7 +63,7 @@ func (s *step) jump(c *Restored) (j jump) {
 // remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
 	jump := s.jump(c)
-	s.counters.Seeds, s.counters.RangeSeeds = c.GetSeeds(), nil
+	s.counters.Seeds, s.counters.RangeSeeds = c.GetSeeds(), c.GetRangeSeeds()
 	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
 	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
 	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)
@@ -151,8 +152,8 @@ func (s *step) forgetUnused(id uint64) {
 
 // Spent is how far a history has got with the numbers that no clock bounds.
 type Spent struct {
-	Seeds    *api.Seeds // the next; nil if it has given none, or they are unknown
-	Versions uint64
+	Seeds, RangeSeeds *api.Seeds // the next; nil if it has given none, or they are unknown
+	Versions          uint64
 }
 
 // SpentIn reads a state.
@@ -160,11 +161,15 @@ func SpentIn(r pebble.Reader) (Spent, error) {
 	c := &Counters{}
 	_, err := record.Get(r, countersKey(), c)
 	versions, failure := catalog.HighestVersion(r)
-	return Spent{Seeds: c.GetSeeds(), Versions: uint64(versions)}, errors.Join(err, failure)
+	return Spent{Seeds: c.GetSeeds(), RangeSeeds: c.GetRangeSeeds(), Versions: uint64(versions)}, errors.Join(err, failure)
 }
 
 // EncodeRestored marshals the command that must be the first after a restore that may have left out some of the history.
 // Only the restore applies it: the others get the state that it leaves.
-func EncodeRestored(founded time.Time, lost Spent) ([]byte, error) {
-	return Encode(&Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: lost.Seeds, Versions: lost.Versions}}})
+func EncodeRestored(founded time.Time, lost Spent, newKey func() uint64) ([]byte, error) {
+	// Any seed may have been given under a key that the state knows, even under that of a task which has yet to start.
+	orNew := func(next *api.Seeds) *api.Seeds { return cmp.Or(next, &api.Seeds{Key: newKey()}) }
+	return Encode(&Command{Kind: &Command_Restored{&Restored{
+		Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: orNew(lost.Seeds), RangeSeeds: orNew(lost.RangeSeeds), Versions: lost.Versions,
+	}}})
 }

@@ -1,8 +1,11 @@
 package queue
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -158,5 +161,18 @@ func TestARestoreLeavesDroppedCopiesAtTheirDestination(t *testing.T) {
 	log, err := Tombstones(m.db, 0, 100)
 	if m.check(err); log.Prefixes[len(log.Prefixes)-1] != api.AttemptObject(id) {
 		t.Errorf("the stores would no longer look there, after %q", log.Prefixes)
+	}
+}
+
+func TestATaskThatWaitedAtTheBackupSuppliesNoKeyOfSeeds(t *testing.T) {
+	m, c := newMember(t), &Command{}
+	encoded, err := EncodeRestored(m.now, Spent{}, func() uint64 { return 1 })
+	m.check(errors.Join(err, proto.Unmarshal(encoded, c)))
+	m.do(c)
+	for _, ranges := range []bool{false, true} {
+		info := &Info{Seeds: &api.Seeds{Key: 7}, Span: 1, SeedsPerJob: 1, TakesRangeSeeds: ranges}
+		if proto.CloneOf(m.q.counters).takeSeeds(info, 1); info.GetSeeds().GetKey() == 7 {
+			t.Errorf("for ranges: %t, it has the seeds that it had in the lost history", ranges)
+		}
 	}
 }

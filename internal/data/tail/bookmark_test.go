@@ -78,8 +78,8 @@ func TestWhatWasNeverAcknowledgedOrIsTakenBackIsNoDamage(t *testing.T) {
 func TestAStoreRemembersWhenItWasLedButNotWhatWaitedForItToWake(t *testing.T) {
 	f, c := newFeed(t), new(call)
 	for _, ms := range []int64{1000, 2000, 3000, 60_000, 60_001, 60_002} {
-		if alive := c.work(time.UnixMilli(ms)); !alive.IsZero() {
-			f.Led(alive.UnixMilli())
+		if c.works(time.UnixMilli(ms)) {
+			f.Led(ms)
 		}
 	}
 	if f.reopen(); f.Standing().LedMs != 3000 {

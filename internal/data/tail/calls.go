@@ -17,7 +17,8 @@ type calls struct{ open sync.Map }
 type call struct {
 	hangUp func()
 	heard  atomic.Pointer[time.Time]
-	worked time.Time
+
+	worked, steady time.Time
 }
 
 func (cs *calls) begin(hangUp func()) (c *call, end func()) {
@@ -29,13 +30,14 @@ func (cs *calls) begin(hangUp func()) (c *call, end func()) {
 
 func (c *call) hear() { c.heard.Store(new(time.Now())) }
 
-// work takes the time of a message from a leader in office, and returns one at which that leader was alive, if that is news.
-// A message counts only once another has followed it, since it may have waited for this store to wake.
-func (c *call) work(now time.Time) (alive time.Time) {
-	if now.Sub(c.worked) >= SettleTime/4 {
-		alive, c.worked = c.worked, now
+// works takes the time of a message from a leader in office, and reports whether that shows the leader to be alive.
+// The first ones after a silence do not, since they may have waited for this store to wake.
+func (c *call) works(now time.Time) bool {
+	if now.Sub(c.worked) > SettleTime/2 {
+		c.steady = now
 	}
-	return alive
+	c.worked = now
+	return now.Sub(c.steady) >= SettleTime/4
 }
 
 func (cs *calls) list() (all []*call) {

@@ -176,8 +176,8 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 			if m := batch[len(batch)-1]; m.Committed != nil {
 				s.kept.Store(m.Kept)
 				s.led.Store(true)
-				if alive := call.work(*call.heard.Load()); !alive.IsZero() {
-					d.Led(alive.UnixMilli())
+				if at := *call.heard.Load(); call.works(at) {
+					d.Led(at.UnixMilli())
 				}
 			}
 			disk, err := s.files.GetDiskUsage(s.dir)
