@@ -46,12 +46,16 @@ func TestADrainTakesNoEntrysWordForWhereItsFileIs(t *testing.T) {
 	g.add("run")
 	task := g.Run("submit", "--dataset", "d", "--", "sh", "-c", "sleep 600", "{input}")
 	g.Run("hold", task)
+	with := g.Run("submit", "--with", "c=d", "--", "sh", "-c", "sleep 600", "{c}")
+	g.Run("hold", with)
 	g.Write(later, "run/moves", []byte("good"))
 	g.check(os.Remove(g.Archive + "/run/moves"))
 	g.Run("admin", "node", "drain", "later")
 	g.awaitProblem(`"run/moves" of the dataset`)
 	g.Run("dataset", "rm", "d")
-	g.awaitProblem(`"run/moves" of task ` + task)
+	g.awaitProblem(`"run/moves" of task `)
+	g.Run("cancel", task)
+	g.awaitProblem(`"run/moves" of task ` + with)
 }
 
 func TestAMirrorThatWasDownAtFirstIsComparedWhenItIsBack(t *testing.T) {

@@ -160,17 +160,29 @@ func (svc *Service) strandedOfTasks(ctx context.Context, search *strandedSearch,
 				return true, nil
 			}
 			v, err := queue.Read(r, id)
-			if err == nil && slices.ContainsFunc(v.Info.GetSpec().GetDatasets(), func(ref string) bool { return !listed[ref] }) {
+			if err != nil {
+				return false, err
+			}
+			refs := v.Info.GetSpec().GetDatasets()
+			for _, in := range v.Info.GetSpec().SecondInputs() {
+				refs = append(refs, in.GetDataset())
+			}
+			if slices.ContainsFunc(refs, func(ref string) bool { return ref != "" && !listed[ref] }) {
 				spans[id] = v.Info.GetSpan()
 			}
-			return true, err
+			return true, nil
 		})
 	})
 	for task, span := range spans {
 		for job := uint32(0); job < span && problem == "" && err == nil; {
 			problem, err = svc.strandedAmong(ctx, search, fmt.Sprint("task ", task), func(r pebble.Reader) (ids []uint64, _ error) {
 				v, err := queue.Read(r, task)
-				for ; err == nil && job < span && len(ids) < catalog.PageSize; job++ {
+				if err == nil && job == 0 {
+					for _, with := range v.Info.GetWith() {
+						ids = append(ids, with.GetFiles()...)
+					}
+				}
+				for common := len(ids); err == nil && job < span && len(ids) < common+catalog.PageSize; job++ {
 					var plan *queue.Plan
 					plan, err = v.Plan(job)
 					ids = append(append(ids, plan.GetFiles()...), plan.GetFriends()...)
