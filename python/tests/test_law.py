@@ -103,6 +103,15 @@ class Chunks(Size):
             old.remove()
         chunks.child("0.json", type="f").dump(1), summary.dump(1)
 
+class Started(Size):
+    scale = 1
+    def run(self):
+        self.output().dump([self.scale, len(self.branch_map)])
+
+@Started.event_handler(luigi.Event.START)
+def start(task):
+    task.scale = 5
+
 class Sum(law.Task):
     def requires(self):
         return Count(offset=1, workflow="tess")
@@ -161,6 +170,13 @@ def test_what_a_branch_removes_of_its_old_outputs_is_removed(law_run, tmp_path, 
     assert done.returncode == 0, done.stderr
     left = {str(path.relative_to(store)): path.read_text() for path in store.rglob("*") if path.is_file()}
     assert left == {"all/0/0.json": "1", "all/0/notes": "7", "all/other": "7", "Chunks0.json": "1"}
+
+
+@pytest.mark.parametrize("workflow", ["local", "tess"])
+def test_a_branch_is_started_by_its_handlers_and_knows_the_chosen_branches(law_run, tmp_path, workflow):
+    done = law_run("tasks.Started", f"--workflow={workflow}", "--offset=0", "--branches=1,2")
+    assert done.returncode == 0, done.stderr
+    assert json.loads((tmp_path / "store/Started2.json").read_text()) == [5, 2]
 
 
 def test_a_required_branch_runs_on_the_grid_and_never_without_its_files(law_run, tmp_path):

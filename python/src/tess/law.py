@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import law
+import luigi
 
 from tess import comparing, lawconfig, parcel, places
 from tess.command import UsageError
@@ -95,6 +96,7 @@ class _Branch(NamedTuple):
 
     kind: Any
     parameters: dict[str, Any]
+    workflows: dict[str, Any]  # its workflow's parameters, which may choose only some branches
     data: comparing.Flat
     targets: list[str]
     paths: list[str]  # of its inputs, and of its own outputs, in which an earlier run may have left something
@@ -104,9 +106,8 @@ class _Branch(NamedTuple):
     def of(cls, task: Any, also: list[str], shared: set[str]) -> "_Branch":
         inputs, outputs = _local(task.input()), _local(task.output())
         paths = list(dict.fromkeys([*inputs, *also, *(path for path in outputs if path not in shared)]))
-        return cls(
-            type(task), task.param_kwargs, comparing.flatten(task.branch_data), inputs + outputs, paths, _pack(paths)
-        )
+        parameters = task.param_kwargs, task.as_workflow().param_kwargs
+        return cls(type(task), *parameters, comparing.flatten(task.branch_data), inputs + outputs, paths, _pack(paths))
 
     def as_call(self) -> Any:
         vars(call := functools.partial(_run, self))[parcel.BRINGS] = self.paths
@@ -126,9 +127,11 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
     places.make_room(branch.targets + branch.paths)
     _unpack(branch.packed, branch.paths)
     task = branch.kind(**branch.parameters)
+    task._workflow_task = branch.kind(**branch.workflows)
     branch.check(task)
     before = _stamps(outputs := _local(task.output()))
     task.tess_files = list(files)
+    task.trigger_event(luigi.Event.START, task)
     if isinstance(more := task.run(), Generator) and next(more, None) is not None:
         raise UsageError("a branch cannot yield tasks in a job: list them in requires()")
     if not task.complete():
