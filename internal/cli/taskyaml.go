@@ -126,10 +126,13 @@ func checkCommas(list *yaml.Node) error {
 	return nil
 }
 
+// A flag before or after a word such as #mu shows that it may be a value, and no comment.
+var lastIsFlag = regexp.MustCompile(`(^|\s)-\S*$`)
+
 var commentStart = regexp.MustCompile(`(^|\s)#`)
 
 // checkFolds refuses a command in which YAML has made a space of a line's end that means something to a shell:
-// one after a backslash, or one that ends a comment.
+// one after a backslash, or one that ends a comment. It also refuses a value that YAML has taken for a comment.
 func checkFolds(node *yaml.Node, lines []string) error {
 	node = cmp.Or(node.Alias, node)
 	for _, word := range node.Content {
@@ -139,6 +142,10 @@ func checkFolds(node *yaml.Node, lines []string) error {
 	}
 	if node.Kind != yaml.ScalarNode || node.Style&yaml.LiteralStyle != 0 {
 		return nil
+	}
+	if rest := strings.TrimLeft(node.LineComment, "#"); node.Style == 0 && rest != "" && rest[0] != ' ' && rest[0] != '\t' &&
+		(lastIsFlag.MatchString(node.Value) || strings.Contains(rest, " -")) {
+		return fmt.Errorf("line %d: YAML takes %s for a comment: put the whole value in quotes, or a space after the #", node.Line, node.LineComment)
 	}
 	const advice = "YAML joins these lines into one: take it out, or write the command under a | instead"
 	// Each line's text is sought in the value, until one is not there or ends it.
