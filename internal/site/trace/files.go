@@ -65,6 +65,9 @@ func fileCalls() []call {
 		{names: strings.Fields("newfstatat"), when: byName(3), leave: names(found, at)},
 		{names: strings.Fields("statx"), when: byName(2), leave: names(found, at)},
 
+		{names: strings.Fields("utime utimes"), enter: setsDate(1)},
+		{names: strings.Fields("futimesat utimensat utimensat_time64"), enter: setsDate(2)},
+
 		{names: strings.Fields("io_uring_setup"), leave: setsUp("io_uring", true)},
 		{names: strings.Fields("io_setup"), leave: setsUp("the kernel's asynchronous I/O", false)},
 	}
@@ -309,6 +312,16 @@ func cachedSize(th *thread, path string) (size uint64, known bool) {
 	var stat unix.Statx_t
 	err = unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
 	return stat.Size, err == nil
+}
+
+// setsDate is for a call whose given argument has the dates, or is zero for the present time.
+func setsDate(arg int) func(*tracer, *thread) bool {
+	return func(t *tracer, th *thread) bool {
+		if th.args[arg] != 0 {
+			t.tell(Dated, "")
+		}
+		return false
+	}
 }
 
 func setsUp(what string, opensFiles bool) func(*tracer, *thread, int64) {

@@ -70,6 +70,8 @@ const (
 	Lent
 	// Cramped says that a process has failed after it met a limit of the site's.
 	Cramped
+	// Dated says that the program has given a file a date of its choice.
+	Dated
 	// Events is how many kinds there are that may speak against a run.
 	Events
 )

@@ -69,9 +69,9 @@ func (b *Box) CheckCopies() error {
 	check := func(files Sent) error {
 		return b.eachChanged(files, func(work Dir, name string) error {
 			now, err := work.Lstat(name)
-			if err != nil || ctime(now) != ctime(files[name]) {
+			if err != nil || ctime(now) != ctime(files[name]) && b.maySetDates() {
 				return nil //nolint:nilerr // a program has written to it and set its date back, or has just removed it
-			} else if changed := ctime(now); now.ModTime().UnixNano() == changed.Nano() {
+			} else if changed := ctime(files[name]); now.ModTime().UnixNano() == changed.Nano() {
 				return nil // a program may have written to it before the file system's clock went on
 			}
 			return local.Stamp{Path: name}.Damaged()
@@ -79,6 +79,9 @@ func (b *Box) CheckCopies() error {
 	}
 	return cmp.Or(check(b.Sent), check(b.state))
 }
+
+// maySetDates reports false if the program is known to have set no date, so that a new ctime can only be of chmod, ln or the like.
+func (b *Box) maySetDates() bool { return !b.Traces() || b.SeenOfProgram().Has(trace.Dated) }
 
 // DateChanges comes before any use of untouched or pristine on files that a program has had.
 func (b *Box) DateChanges() error {

@@ -3,6 +3,7 @@ package workdir
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"testing"
 
@@ -68,5 +69,26 @@ func TestACopyThatRotsUnderAProgramSpoilsItsRun(t *testing.T) {
 	rot(t, box)
 	if err := box.CheckCopies(); !errors.Is(err, local.ErrDamaged) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyAProgramThatSetsDatesExcusesACopyThatHasChanged(t *testing.T) {
+	box, sent := boxWithTable(t)
+	if !box.DatesEveryWrite() || !box.Traces() {
+		t.Skip("needs a device and tracing")
+	}
+	run := func(script string) error {
+		box.NewProgram()
+		result, err := box.Run(t.Context(), sandbox.Command{Args: []string{"sh", "-ec", script}, Env: []string{"PATH=/usr/bin:/bin"}, Stdout: io.Discard, Stderr: io.Discard})
+		if err != nil || result.ExitCode != 0 {
+			t.Fatal(result, err)
+		}
+		return box.CheckCopies()
+	}
+	must(t, run(`touch -r table date; printf other >table; touch -r date table`))
+	must(t, box.PutSent(sent))
+	rot(t, box)
+	if err := run(`was=$(stat -c %z table); while [ "$(stat -c %z table)" = "$was" ]; do chmod +x table; done`); !errors.Is(err, local.ErrDamaged) {
+		t.Errorf("after chmod: %v", err)
 	}
 }

@@ -1,0 +1,13 @@
+# `chmod` excused a sent file that the disk had damaged
+
+**Found by** an independent model tester of the fixes, by reading.
+
+**How it showed.** In a test, a sent file's bytes changed with no date to tell of it, the program ran `chmod +x` on it, and the run was kept.
+
+**Cause.** Any new ctime was taken for a program that had written to the file and set its date back.
+
+**Fix.** The tracer tells whether a program has set any date. If it has not, a new ctime excuses nothing. It still does in a run that is untraced, or that sets some date, as `tar` does.
+
+**Test.** `TestOnlyAProgramThatSetsDatesExcusesACopyThatHasChanged`.
+
+**Cost.** Each call that sets a date stops once at the tracer. It is not measured.
