@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -125,14 +126,23 @@ func (c *Claims) User() string {
 	}
 }
 
-// Refuses reports whether the token has been revoked, its user banned, or its login's name given to a robot. It also refuses
-// a user's token that lasts for ever and does not say whether it is a person's or a robot's, which no release issues.
+// TenureID stands for all the logins of one tenure of a name. It is revoked as a token's id is.
+func TenureID(name string, tenure uint32) string { return fmt.Sprintf("%s#%d", name, tenure) }
+
+// Refuses reports whether the token has been revoked, its user banned, its login's name given to a robot or another account,
+// or the key of its site's token retired. It also refuses a user's token that lasts for ever
+// and does not say whether it is a person's or a robot's, which no release issues.
 func (d *Directory) Refuses(c *Claims) bool {
 	return c.GetId() != "" && slices.Contains(d.GetRevoked(), c.GetId()) ||
 		c.GetLentTo() != "" && slices.Contains(d.GetRevoked(), c.GetLentTo()) ||
 		c.User() != "" && slices.Contains(d.GetBanned(), c.User()) ||
 		c.GetRole() == Role_ROLE_USER && c.GetHolder() == Claims_HOLDER_UNSPECIFIED && c.GetExpiresMs() == 0 ||
-		c.GetHolder() == Claims_HOLDER_LOGIN && slices.Contains(d.GetRobots(), c.GetName())
+		c.GetHolder() == Claims_HOLDER_LOGIN && d.hasLostName(c) ||
+		c.GetKeyId() != 0 && len(d.GetKeyIds()) > 0 && c.GetKeyId() < slices.Min(d.GetKeyIds())
+}
+
+func (d *Directory) hasLostName(login *Claims) bool {
+	return slices.Contains(d.GetRobots(), login.GetName()) || slices.Contains(d.GetRevoked(), TenureID(login.GetName(), login.GetTenure()))
 }
 
 // WLCGGroups is the claim in which a WLCG provider lists a person's groups, and the scope that asks for it.

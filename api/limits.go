@@ -9,5 +9,8 @@ const CallHeader = "Tess-Call"
 // EpochHeader has an admin's change aborted unless the directory is at that epoch, so that a late copy of it undoes nothing.
 const EpochHeader = "Tess-Epoch"
 
+// RequestHeader is a random text that each copy of an admin's request has, so that a repeat makes no second key or token.
+const RequestHeader = "Tess-Request"
+
 // MaxPriority bounds a task's priority, above and below zero.
 const MaxPriority = 100

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 func fencing(admin api.AdminClient) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+			req.Header().Set(api.RequestHeader, rand.Text())
 			if !changesGrid(req.Any()) {
 				return next(ctx, req)
 			}

@@ -158,13 +158,26 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 	g.Run("admin", "token", "issue", "user", "bob", "--save", "bob.yaml")
 	expect(login("eve.yaml", account("2", "bob")), "tess admin link bob")
 	expect(login("bob.yaml", account("3", "bob")), "Logged in as bob")
+	g.Run("admin", "token", "issue", "user", "bob")
+	for _, role := range []string{"user", "admin"} {
+		refuses(t, g, `the account "1" has logged in as alice`, "admin", "token", "issue", role, "alice")
+	}
+	g.Run("admin", "link", "alice", "1")
+	g.Run("admin", "token", "issue", "user", "alice")
+	g.Run("status", "--config", "laptop.yaml")
 	g.Run("admin", "link", "alice", "4")
+	g.Eventually("the first account is shut out", func() bool {
+		_, stderr, _ := g.Try("status", "--config", "laptop.yaml")
+		return strings.Contains(stderr, "revoked")
+	})
 	expect(login("alice.yaml", account("1", "alice")), "the name alice is in use")
 	expect(login("new.yaml", account("4", "asmith")), "Logged in as alice")
 	expect(login("new.yaml", account("4", "alice")), "Logged in as alice")
+	expect(g.Run("logs", "--config", "new.yaml", g.Run("submit", "--config", "new.yaml", "--wait", "--", "echo", "hers")+".0"), "hers")
 
 	configure("allow_groups: [/cms]")
 	expect(login("new.yaml", account("s5", "")), "Logged in as s5")
+	g.Run("admin", "token", "issue", "user", "s5")
 	g.Run("admin", "link", "alice", "s5")
 	expect(login("new.yaml", account("s5", "")), "Logged in as alice")
 	g.Run("admin", "link", "s5", "s5")

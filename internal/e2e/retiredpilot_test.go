@@ -1,12 +1,25 @@
 package e2e
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 )
+
+// renewPilot restarts a pilot of a small grid with a new token, as a rotation of the key calls for.
+func renewPilot(t *testing.T, g *gridtest.Grid, name string, extra ...string) {
+	t.Helper()
+	g.Run("admin", "token", "issue", "site", "r0-s0", "--save", localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r0-s0"))
+	g.Signal(name, syscall.SIGTERM)
+	g.Wait(name)
+	if err := g.Start(name, extra...); err != nil {
+		t.Fatal(err)
+	}
+}
 
 func TestAPilotOfARetiredKeyGetsNoNewJob(t *testing.T) {
 	t.Parallel()
@@ -14,7 +27,12 @@ func TestAPilotOfARetiredKeyGetsNoNewJob(t *testing.T) {
 	g.Run("admin", "key", "rotate")
 	g.Run("admin", "token", "issue", "admin", "admin", "--save", localgrid.ConfigPath(g.Dir))
 	g.Run("submit", "--wait", "--", "sleep", "10") // during which its relay renews its session
+	late := g.Run("submit", "--", "sleep", "1000")
+	g.Eventually("a job of the new key runs", func() bool { return strings.Contains(g.Run("jobs", late), "running") })
+	refuses(t, g, "replace the pilots of r0-s0", "admin", "key", "retire")
+	g.Run("cancel", late)
 	g.Eventually("the key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
-	_, stderr, code := g.Try("wait", g.Run("submit", "--", "true"), "--timeout", "60s")
-	bugtest.Shows(t, code == 0, "4051: a pilot that ran during a rotation gets jobs after its token's key is retired", stderr)
+	g.Eventually("the pilot is refused, and exits", func() bool { return !g.Running("r0-pilot-0") })
+	renewPilot(t, g, "r0-pilot-0")
+	g.Run("submit", "--wait", "--", "true")
 }

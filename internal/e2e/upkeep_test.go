@@ -92,6 +92,10 @@ func TestKeysAreRotatedAndRetiredUnderLoad(t *testing.T) {
 	})
 	g.Eventually("the old key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire", "--force"); return code == 0 })
 	g.Eventually("the old token is refused", func() bool { _, _, code := early.Try("status"); return code == 1 })
+	for _, name := range named(g, localgrid.Pilot) {
+		g.Eventually("so is "+name, func() bool { return !g.Running(name) })
+		renewPilot(t, g, name)
+	}
 	l.complete()
 	g.Write(shape.Mounts[0], "go", nil)
 	g.Run("wait", across)
@@ -209,8 +213,9 @@ func TestAPlainRetirementWaitsOnlyForTheJobsOfTheOldKey(t *testing.T) {
 	shape := gridtest.Small()
 	shape.Caches, shape.Pilots, shape.Mounts = 2, 2, []string{t.TempDir()}
 	g := gridtest.Start(t, shape)
+	renewPilot(t, g, "r0-pilot-0", "--tag", "old")
 	startWaiting := func(flag string) string {
-		task := g.Run("submit", "--", "sh", "-c", `until [ -e "$0" ]; do sleep 0.05; done; echo done`, filepath.Join(shape.Mounts[0], flag))
+		task := g.Run("submit", "--require", flag, "--", "sh", "-c", `until [ -e "$0" ]; do sleep 0.05; done; echo done`, filepath.Join(shape.Mounts[0], flag))
 		g.Eventually("the job runs", func() bool { return strings.Contains(g.Run("jobs", task), "running") })
 		return task
 	}
@@ -235,8 +240,10 @@ func TestAPlainRetirementWaitsOnlyForTheJobsOfTheOldKey(t *testing.T) {
 	stop := l.load()
 	margin := registry.Silence(must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))))
 	g.Eventually("new jobs count as having the new key", func() bool { return time.Since(rotated) > 2*margin })
+	renewPilot(t, g, "r0-pilot-1", "--tag", "new")
 	young := startWaiting("new")
 	finish(old, "old")
+	renewPilot(t, g, "r0-pilot-0")
 	g.Eventually("the old key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
 	l.complete()
 	finish(young, "new")

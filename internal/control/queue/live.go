@@ -75,14 +75,14 @@ func encodeLive(jobs []jobOf) error {
 	return nil
 }
 
-// LiveBefore counts the attempts that were bound before a time and have not ended.
-func (q *Queue) LiveBefore(ms int64) (attempts int) {
+// CountLive counts the attempts that have not ended, and that match. match must not call the queue.
+func (q *Queue) CountLive(match func(*Run) bool) (attempts int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, t := range q.open {
 		for _, j := range t.live {
 			for _, run := range j.history().GetRuns() {
-				if run.Live() && run.GetAttempt().GetStartedMs() < ms {
+				if run.Live() && match(run) {
 					attempts++
 				}
 			}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,8 +54,14 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	if req.Role == api.Role_ROLE_SITE_CACHE && !s.Known(queue.Nights) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a site-cache needs every matchmaker to be of release 0.7 or later: upgrade them first"))
 	}
+	if req.Role == api.Role_ROLE_ADMIN || req.Role == api.Role_ROLE_USER && !req.Robot && !state.isRobot(req.Name) {
+		if err := s.checkUnclaimed(state.Directory.Layout.GetLogin(), req.Name); err != nil {
+			return nil, err
+		}
+	}
 	resp, err := state.Issue(req)
 	if err == nil {
+		resp.Id = cmp.Or(requestID(ctx), resp.Id) // a repeat makes no second token
 		err = s.date(state, resp)
 	}
 	if err != nil {
@@ -171,8 +178,7 @@ func (s *Service) storeMayLeave(asked, d *api.Directory, target *api.Node, remov
 func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*api.RotateKeyResponse, error) {
 	state, err := s.change(ctx, func(next *State) error {
 		if !req.Retire {
-			next.addKey()
-			next.dateKey(s.log.Now())
+			next.rotate(requestID(ctx), s.log.Now())
 			return nil
 		}
 		for _, n := range s.Nodes() {
@@ -180,9 +186,10 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 				return fmt.Errorf("%s has not taken the new key; start it or remove it first", n.Node.Name)
 			}
 		}
-		// The leader itself takes a moment to sign with a new key.
-		if jobs := s.queue.LiveBefore(next.RotatedMs + Silence(next.Directory).Milliseconds()); jobs > 0 && len(next.Masters) > 1 && !req.Force {
-			return fmt.Errorf("%d running jobs may need the old key to read and to store; let them end, or give --force and they run again", jobs)
+		if len(next.Masters) > 1 && !req.Force {
+			if err := s.checkOldKeysUnused(next); err != nil {
+				return err
+			}
 		}
 		next.retireOldKeys()
 		return nil

@@ -30,7 +30,7 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 				}
 			}
 			next.revoke(id)
-			return nil
+			return s.checkAnAdminRemains(next, auth.Caller(ctx))
 		case *api.RevokeRequest_Ban:
 			return s.ban(next, what.Ban, auth.Caller(ctx))
 		case *api.RevokeRequest_Unban:
@@ -42,6 +42,21 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 		}
 	})
 	return new(api.RevokeResponse), err
+}
+
+// checkAnAdminRemains lets admins shut themselves out only if another admin's token is known to be valid.
+func (s *Service) checkAnAdminRemains(next *State, caller *api.Claims) error {
+	remains := !next.Directory.Refuses(caller)
+	err := s.log.View(func(r pebble.Reader) error {
+		return record.Each(r, tokenKeys(), tokenKeys().End(), func(_ record.Key, t *api.IssuedToken) (bool, error) {
+			remains = remains || t.GetClaims().GetRole() == api.Role_ROLE_ADMIN && next.judge(t) == "valid"
+			return !remains, nil
+		})
+	})
+	if err == nil && !remains {
+		return errors.New("that is your own token, and no other admin's is listed: first issue one with `tess admin token issue admin NAME`")
+	}
+	return err
 }
 
 func (s *Service) ban(next *State, user string, caller *api.Claims) error {

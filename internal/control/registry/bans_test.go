@@ -90,3 +90,17 @@ func TestTheTokenThatAMatchmakerRunsOnIsNotRevokedAlone(t *testing.T) {
 		t.Errorf("a spare token: %v", err)
 	}
 }
+
+func TestTheOnlyAdminKeepsTheirToken(t *testing.T) {
+	g := nodetest.New(t, nil)
+	req := &api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: "ada"}
+	revokeOwn := func(c *api.Claims) error {
+		_, err := g.Registry.Revoke(auth.WithCaller(t.Context(), c), &api.RevokeRequest{What: &api.RevokeRequest_TokenId{TokenId: c.GetId()}})
+		return err
+	}
+	first, second := issue(t, g, req), issue(t, g, req)
+	must(t, revokeOwn(first))
+	if err := revokeOwn(second); err == nil || g.Directory().Refuses(second) {
+		t.Errorf("the last admin is locked out: %v", err)
+	}
+}

@@ -154,6 +154,9 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 	if err := s.orderLink(ctx, req); err != nil {
 		return nil, err
 	}
+	if err := s.endTenure(ctx, req); err != nil { // first, so that a link that is cut short can be repeated
+		return nil, err
+	}
 	return req, s.logCredential(ctx, &Credential{Link: req})
 }
 
@@ -174,12 +177,10 @@ func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) erro
 		if tied, err = record.Get(r, personKeys().Text(p.Name), holder); tied || err != nil {
 			return err
 		}
-		used, err = queue.HasUser(r, p.Name)
-		tokens := tokenKeys().Text(p.Name)
-		return cmp.Or(err, record.Scan(r, tokens, tokens.End(), func(record.Key, []byte) (bool, error) {
-			used = true
-			return false, nil
-		}))
+		if used, err = queue.HasUser(r, p.Name); !used && err == nil {
+			used, err = hasToken(r, p.Name)
+		}
+		return err
 	})
 	switch {
 	case err != nil:

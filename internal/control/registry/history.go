@@ -22,6 +22,7 @@ func (s *Service) date(state *State, issued *api.IssueTokenResponse) error {
 	if err != nil {
 		return err
 	}
+	claims.Id = issued.Id
 	if now := Mark(s.log); now.Term != 0 {
 		claims.IssuedAt = now
 	}

@@ -38,6 +38,7 @@ type State struct {
 	Lost          *Lost                        `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
 	RotatedMs     int64                        `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
 	RotatedKey    uint32                       `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
+	RotatedBy     string                       `protobuf:"bytes,30,opt,name=rotated_by,json=rotatedBy,proto3" json:"rotated_by,omitempty"` // the id of the request that last added a key
 	Reprieve      *Reprieve                    `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
 	Rollout       *api.Rollout                 `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	BackedUpMs    int64                        `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`                                                // when an admin last saved a backup
@@ -152,6 +153,13 @@ func (x *State) GetRotatedKey() uint32 {
 		return x.RotatedKey
 	}
 	return 0
+}
+
+func (x *State) GetRotatedBy() string {
+	if x != nil {
+		return x.RotatedBy
+	}
+	return ""
 }
 
 func (x *State) GetReprieve() *Reprieve {
@@ -408,7 +416,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xe9\a\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\x88\b\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -424,7 +432,9 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
 	"rotated_ms\x18\v \x01(\x03R\trotatedMs\x12\x1f\n" +
 	"\vrotated_key\x18\f \x01(\rR\n" +
-	"rotatedKey\x126\n" +
+	"rotatedKey\x12\x1d\n" +
+	"\n" +
+	"rotated_by\x18\x1e \x01(\tR\trotatedBy\x126\n" +
 	"\breprieve\x18\r \x01(\v2\x1a.tess.registry.v1.ReprieveR\breprieve\x12*\n" +
 	"\arollout\x18\x0e \x01(\v2\x10.tess.v1.RolloutR\arollout\x12 \n" +
 	"\fbacked_up_ms\x18\x0f \x01(\x03R\n" +

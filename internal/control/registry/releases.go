@@ -46,15 +46,15 @@ func (r releases) roll(ctx context.Context, edit func(*api.Rollout, *api.Directo
 	return state.GetRollout(), err
 }
 
-func (r releases) access(stored *api.Stored, may *api.Claims) *api.BuildAccess {
+func (r releases) access(ctx context.Context, stored *api.Stored, may *api.Claims) *api.BuildAccess {
 	state := r.machine.State()
 	may.Role, may.ExpiresMs = api.Role_ROLE_CAPABILITY, r.log.Now().Add(SessionLife).UnixMilli()
-	return &api.BuildAccess{Stored: stored, Capability: state.Keyring().Sign(auth.Store, may), Stores: state.Directory.Servers(api.Role_ROLE_STORE, "")}
+	return &api.BuildAccess{Stored: stored, Capability: state.Keyring().For(auth.Caller(ctx)).Sign(auth.Store, may), Stores: state.Directory.Servers(api.Role_ROLE_STORE, "")}
 }
 
-func (r releases) ReserveBuild(context.Context, *api.ReserveBuildRequest) (*api.BuildAccess, error) {
+func (r releases) ReserveBuild(ctx context.Context, _ *api.ReserveBuildRequest) (*api.BuildAccess, error) {
 	object := "build/" + rand.Text() + "/"
-	return r.access(&api.Stored{Object: object}, &api.Claims{WriteObject: object}), r.upgraded()
+	return r.access(ctx, &api.Stored{Object: object}, &api.Claims{WriteObject: object}), r.upgraded()
 }
 
 func (r releases) AddRelease(ctx context.Context, req *api.PilotRelease) (*api.Rollout, error) {
@@ -151,7 +151,7 @@ func (r releases) FindBuild(ctx context.Context, req *api.FindBuildRequest) (*ap
 	for _, release := range slices.Backward(state.Rollout.GetReleases()) {
 		for _, b := range release.Builds {
 			if b.Sha256 == req.Sha256 {
-				return r.access(b.Stored, &api.Claims{ReadPrefix: b.Stored.Object}), nil
+				return r.access(ctx, b.Stored, &api.Claims{ReadPrefix: b.Stored.Object}), nil
 			}
 		}
 	}

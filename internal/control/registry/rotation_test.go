@@ -20,3 +20,10 @@ func TestARotationOfAnOlderReleaseIsDatedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatARelayStartedAfterARotationMayNeedTheOldKey(t *testing.T) {
+	bound := &api.AttemptID{Task: 1, Attempt: 1}
+	if !maybeSignedBefore(&api.Attempt{Id: api.NewHandout(bound, 1<<40), StartedMs: 9}, 5) || maybeSignedBefore(&api.Attempt{Id: bound, StartedMs: 9}, 5) {
+		t.Error("a retirement must wait for the handout, and not for the job that the leader bound")
+	}
+}

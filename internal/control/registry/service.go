@@ -79,6 +79,11 @@ func (s *Service) latest(ctx context.Context) (*State, error) {
 func (s *Service) change(ctx context.Context, edit func(*State) error) (*State, error) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
+	return s.changeLocked(ctx, edit)
+}
+
+// changeLocked is change for a caller that holds s.changing.
+func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*State, error) {
 	old, err := s.latest(ctx)
 	if err != nil {
 		return nil, err
@@ -223,7 +228,7 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 	s.mu.Unlock()
 	session := state.Keyring().Sign(auth.Relay, &api.Claims{
 		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,
-		OnlyUser: caller.OnlyUser, Id: caller.Id, EndsMs: caller.ExpiresMs, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),
+		OnlyUser: caller.OnlyUser, Id: caller.Id, KeyId: caller.KeyId, EndsMs: caller.ExpiresMs, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),
 	})
 	d := state.Directory.ForPilots(site.Region)
 	if req.AllRelays {

@@ -86,6 +86,9 @@ func (s *State) issue(req *api.IssueTokenRequest, holder api.Claims_Holder) (*ap
 		Role: req.Role, Name: req.Name, Region: req.Region, Site: req.Site, Groups: req.Groups, Holder: holder, OnlyUser: req.OnlyUser,
 		Id: newTokenID(),
 	}
+	if holder == api.Claims_HOLDER_LOGIN {
+		claims.Tenure = s.tenure(req.Name)
+	}
 	if req.LifetimeS > 0 {
 		claims.ExpiresMs = time.Now().Add(api.Duration(req.LifetimeS)).UnixMilli()
 	}

@@ -5,6 +5,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -171,6 +172,10 @@ func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 		}
 		newest = max(newest, key.Id)
 		if key.Id == id && hmac.Equal(sum, key.signature(signed, claims.GetLentTo())) {
+			// What is made from a site's token is signed anew with later keys, and must still end with this one.
+			if role := claims.GetRole(); role == api.Role_ROLE_SITE || role == api.Role_ROLE_PILOT {
+				claims.KeyId = min(cmp.Or(claims.GetKeyId(), id), id)
+			}
 			return claims, nil
 		}
 	}
