@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // The states of a delivery.
@@ -109,13 +110,24 @@ func (d *DeliveryStatus) Describe(task uint64) string {
 	case d.GetRemoved() > 0:
 		return fmt.Sprintf("%s delivered to %s, which lacks %d whose outputs had been removed", jobs, d.GetTo(), d.GetRemoved())
 	case d.GetState() == DeliveryStopped:
-		return fmt.Sprintf("delivery to %s has stopped after %s: %s; `tess export %d %[1]s` goes on, or with --cancel gives it up", d.GetTo(), jobs, d.GetReason(), task)
+		return fmt.Sprintf("delivery to %s has stopped after %s: %s; `tess export %d %s` goes on, or with --cancel gives it up", d.GetTo(), jobs, d.GetReason(), task, shellWord(d.GetTo()))
 	case d.GetReason() != "":
 		return fmt.Sprintf("delivery to %s is delayed after %s: %s", d.GetTo(), jobs, d.GetReason())
 	case d.GetState() == DeliveryDone:
 		return fmt.Sprintf("%s delivered to %s", jobs, d.GetTo())
 	}
 	return fmt.Sprintf("%s delivered to %s so far", jobs, d.GetTo())
+}
+
+// shellWord quotes a folder for a command that a user may paste.
+func shellWord(text string) string {
+	special := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(":/._-", r)
+	}
+	if !strings.ContainsFunc(text, special) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 // Delivery returns that of the task to NAME:/PATH, or nil.

@@ -27,7 +27,11 @@ func serversOf(directory *api.Directory, invitation *api.Invitation) *servers {
 			matchmakers = append(matchmakers, address)
 		}
 	}
-	return &servers{matchmakers, slices.Concat(api.Addresses(directory.GetNodes()), invitation.GetMatchmakers())}
+	own, _ := auth.Peek(invitation.GetToken())
+	nodes := slices.DeleteFunc(slices.Clone(directory.GetNodes()), func(n *api.Node) bool { // another site may advertise any address, even one inside this site
+		return n.GetRole() == api.Role_ROLE_SITE_CACHE && n.GetSite() != own.GetSite()
+	})
+	return &servers{matchmakers, slices.Concat(api.Addresses(nodes), invitation.GetMatchmakers())}
 }
 
 // serversPath differs between grids and sites, and between tokens that name other matchmakers.

@@ -62,3 +62,16 @@ func TestAGatewayReachesTheRelaysOfARegionThatItsSiteMayHaveLeft(t *testing.T) {
 	stop()
 	check(t, <-ended)
 }
+
+func TestAnotherSiteOpensNoWayThroughAGateway(t *testing.T) {
+	keys := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, nil))
+	invitation := &api.Invitation{Token: keys.Sign(auth.Control, &api.Claims{Role: api.Role_ROLE_SITE, Site: "ours"})}
+	d := &api.Directory{Nodes: []*api.Node{
+		{Role: api.Role_ROLE_SITE_CACHE, Site: "ours", Address: "cache:1"},
+		{Role: api.Role_ROLE_SITE_CACHE, Site: "theirs", Address: "localhost:22"},
+		{Role: api.Role_ROLE_STORE, Site: "theirs", Address: "store:1"},
+	}}
+	if got := serversOf(d, invitation).All; !slices.Equal(got, []string{"cache:1", "store:1"}) {
+		t.Errorf("it allows %v", got)
+	}
+}
