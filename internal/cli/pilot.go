@@ -153,6 +153,7 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 		if cfg.Invitation, err = auth.ReadInvitation(o.join); err != nil {
 			return cfg, err
 		}
+		cfg.Invitation.Matchmakers = append(cfg.Invitation.Matchmakers, strings.Fields(os.Getenv("TESS_FACTORY_MATCHMAKERS"))...)
 	}
 	if path, ok := strings.CutPrefix(o.join, "@"); ok {
 		cfg.Hide = append(cfg.Hide, path)

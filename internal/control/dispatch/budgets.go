@@ -23,6 +23,9 @@ type stake struct {
 	granted int
 }
 
+// price is what a core costs for an hour.
+func (s stake) price() float64 { return s.bid.PerHour / float64(max(s.bid.Cores, 1)) }
+
 // A purse is one budget, as it stands.
 type purse struct {
 	*sites
@@ -58,9 +61,11 @@ func (p purse) left(cycle float64) schedule.Budget {
 		for _, f := range slices.AppendSeq(slices.Collect(maps.Values(s.factories)), maps.Values(s.silent)) {
 			spoken += float64(f.holding.GetCores()) + float64(f.granted*f.bid.Cores)
 			left.PerHour -= f.holding.GetPerHour() + float64(f.granted)*f.bid.PerHour
-			dearest = max(dearest, f.bid.PerHour/float64(max(f.bid.Cores, 1)))
+			dearest = max(dearest, f.price())
 		}
-		strays += max(float64(s.tally.cores)-spoken, 0)
+		if unspoken := float64(s.tally.cores) - spoken; unspoken > 0 {
+			strays, dearest = strays+unspoken, max(dearest, s.price)
+		}
 		left.Cores -= spoken
 	}
 	return schedule.Budget{Cores: max(left.Cores-strays, 0), PerHour: max(left.PerHour-strays*dearest, 0)}

@@ -22,3 +22,15 @@ func TestASilentFactoryKeepsItsPartOfABudgetForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestPilotsKeepTheirPriceAfterTheirFactoryIsForgotten(t *testing.T) {
+	ss := &sites{generation: &generation{dir: new(api.Directory), settings: &api.Settings{LeaseS: 60}}, sched: noSupply{}, byName: map[string]*site{}}
+	shared := purse{ss, &api.Budget{Sites: []string{"dear"}, PerHour: new(20.0)}}
+	ss.get("dear").factories["f"] = &factory{until: 1, stake: stake{&api.Holding{Cores: 2, PerHour: 18}, schedule.Bid{Cores: 1, PerHour: 9}, 0}}
+	ss.now = 2 + stakeLeases*ss.lease()
+	ss.sweep()
+	ss.get("dear").tally.cores = 2
+	if left := shared.left(0); left.PerHour != 2 {
+		t.Errorf("%v is left", left)
+	}
+}

@@ -60,6 +60,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		at := r.sites.get(site.GetName())
 		key := at.loan(req.GetFactory())
 		resp := r.sites.pilotStates(at, req.GetFactory())
+		resp.Matchmakers = api.Addresses(r.dir.Servers(api.Role_ROLE_MATCHMAKER, ""))
 		f := &factory{left: map[string]int64{}, until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
 		f.noteHosts(at, req.GetFactory())
 		at.factories[req.GetFactory()] = f

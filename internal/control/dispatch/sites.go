@@ -25,6 +25,7 @@ type site struct {
 	tally     tally
 	factories map[string]*factory
 	silent    map[string]*factory // whose offers have lapsed, and whose stakes have not
+	price     float64             // of a core for an hour, at the dearest of those that have ever been silent
 	pilots    map[string]*pilot   // the newest incarnation of each name
 	namesakes map[*pilot]bool     // the others that have been heard
 	versions  map[string]uint32   // of the pilots in its tally
@@ -90,7 +91,7 @@ func (ss *sites) sweep() {
 		s.passNames()
 		for key, f := range s.factories {
 			if ss.now > f.until {
-				s.silent[key] = f
+				s.silent[key], s.price = f, max(s.price, f.price())
 				delete(s.factories, key)
 				ss.sched.SetSupply(s.loan(key), schedule.Machine{}, 0)
 			}

@@ -44,16 +44,17 @@ type Factory struct {
 
 // New prepares a factory. It calls nothing and writes nothing.
 func New(ctx context.Context, cfg *Config, log *slog.Logger) (*Factory, error) {
-	f := &Factory{policy: policy{cfg: cfg, started: time.Now()}, log: log}
+	f := &Factory{policy: policy{ledger: new(ledger), cfg: cfg, started: time.Now()}, log: log}
 	dialer, err := dial.New(cfg.invitation.GetCa(), cfg.Proxy)
 	if err != nil {
 		return nil, err
 	}
-	grid := dial.WithToken(dialer.Matchmakers(cfg.invitation.GetMatchmakers), cfg.invitation.GetToken)
+	grid := dial.WithToken(dialer.Matchmakers(f.allMatchmakers), cfg.invitation.GetToken)
 	f.demand, f.release = api.NewDemandClient(grid, dial.MatchmakerURL), release{cfg: cfg, grid: api.NewReleasesClient(grid, dial.MatchmakerURL)}
 	if f.job, err = cfg.job(); err != nil {
 		return nil, err
 	}
+	f.job.Matchmakers = f.newMatchmakers
 	if cfg.Pilot.Program == autoProgram {
 		f.job.Fetch = f.release.lines
 	}

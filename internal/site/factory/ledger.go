@@ -33,6 +33,8 @@ type ledger struct {
 
 	Release string `json:"release,omitempty"` // that the waiting pilots will fetch
 
+	Matchmakers []string `json:"matchmakers,omitempty"` // beyond those that the site's token names
+
 	Surplus time.Time `json:"surplus,omitzero"` // since when more pilots have been coming than are wanted
 }
 

@@ -52,6 +52,9 @@ func (x *experience) most() size { return x.newer.widened(x.older) }
 func (x *experience) learn(answer *api.OfferResponse, joins int) (tested bool) {
 	largest, before := answer.GetLargest(), x.most()
 	tested = joins > x.joins && (x.trying || x.joins == 0)
+	if largest != nil { // the site may have gone back to an earlier release
+		x.tags = slices.DeleteFunc(x.tags, api.IsBuildTag)
+	}
 	x.tags = slices.Compact(slices.Sorted(slices.Values(slices.Concat(x.tags, largest.GetTags()))))
 	if x.quiet++; joins > x.joins {
 		if x.trying {
@@ -140,6 +143,7 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 	if err != nil {
 		return nil, fmt.Errorf("ask the matchmaker: %w", err)
 	}
+	f.learnMatchmakers(answer.GetMatchmakers())
 	if answer.GetWanted() > 0 || lendable == 0 || !f.seen.trialDue() || proto.Equal(likely, allowed) {
 		return answer, nil
 	}

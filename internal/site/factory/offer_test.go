@@ -130,3 +130,14 @@ func TestNoPilotIsStartedOnAnAnswerThatTheLastOneHasOutdated(t *testing.T) {
 		t.Errorf("it started pilots in the cycles %v, for a first and one trial", grid.connected)
 	}
 }
+
+func TestAFactoryForgetsWhatOnlyALaterReleaseCouldRun(t *testing.T) {
+	f := &Factory{policy: policy{ledger: &ledger{}, cfg: &Config{}}}
+	for i, tags := range [][]string{api.BuildTags(), {api.SafeguardsTag}, api.BuildTags()} {
+		f.seen.learn(&api.OfferResponse{Largest: &api.Machine{Tags: tags}}, i+1)
+		f.seen.learn(&api.OfferResponse{}, i+1)
+		if got := f.request(false, 1, "").GetMachine().GetTags(); len(got) != len(tags) {
+			t.Errorf("its pilots have %v, and it offers %v", tags, got)
+		}
+	}
+}

@@ -47,8 +47,8 @@ const nodesMark, holeMark = batchMark + "upto", batchMark + "by"
 // crewSuffix ends the name of the file through which a job's pilots learn that one of them has work.
 const crewSuffix = ".crew"
 
-// onEachNode returns the pilots of a listed job. Until it runs, it stands for as many as it may get.
-func onEachNode(job Pilot, nodes string) (pilots []Pilot) {
+// onEachNode returns the pilots of a listed job. Until it has its nodes, it stands for as many as it may get.
+func onEachNode(job Pilot, nodes string, allocated bool) (pilots []Pilot) {
 	batch, count, many := strings.Cut(job.Name, nodesMark)
 	if !many {
 		return []Pilot{job}
@@ -58,7 +58,7 @@ func onEachNode(job Pilot, nodes string) (pilots []Pilot) {
 		job.Missed = job.State == Pending && job.Stuck == "" && time.Now().Unix() > seconds
 	}
 	n, _ := strconv.Atoi(count)
-	if got, err := strconv.Atoi(nodes); err == nil && job.State == Running {
+	if got, err := strconv.Atoi(nodes); err == nil && allocated {
 		n = got
 	}
 	job.ID, job.Allocation = job.Name, batch

@@ -28,6 +28,8 @@ type Job struct {
 
 	// The site's token is read from TokenFile on the worker, or else carried in the script.
 	Token, TokenFile string
+	// Matchmakers, if set, returns the addresses of those that the token does not name.
+	Matchmakers func() []string
 
 	Cores, GPUs  int
 	Memory, Disk int64         // 0 leaves it to the machine
@@ -105,6 +107,9 @@ func (j Job) script(name, preamble, launcher string) string {
 	}
 	if len(j.FactoryPaths) > 0 { // a pilot of an earlier release would refuse a flag
 		lines = append(lines, "export TESS_FACTORY_PATHS="+cmdline.Join([]string{strings.Join(j.FactoryPaths, ":")}))
+	}
+	if j.Matchmakers != nil && len(j.Matchmakers()) > 0 {
+		lines = append(lines, "export TESS_FACTORY_MATCHMAKERS="+cmdline.Quote(strings.Join(j.Matchmakers(), " ")))
 	}
 	return fmt.Sprintf("%s\n%s %s %s%s\n", strings.Join(lines, "\n"), launcher, start, cmdline.Join(append(words, j.Args...)), input)
 }

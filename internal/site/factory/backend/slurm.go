@@ -150,7 +150,8 @@ func (s Slurm) List(ctx context.Context) (pilots []Pilot, err error) {
 		} else {
 			p.Waits = "Slurm gives the reason " + reason
 		}
-		pilots = append(pilots, onEachNode(p, strings.TrimSpace(count))...)
+		allocated := p.State == Running || slices.Contains([]string{"SUSPENDED", "STOPPED", "SIGNALING", "RESIZING", "STAGE_OUT"}, f[1])
+		pilots = append(pilots, onEachNode(p, strings.TrimSpace(count), allocated)...)
 	}
 	return pilots, err
 }

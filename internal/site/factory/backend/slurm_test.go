@@ -92,3 +92,12 @@ echo '1 PENDING tess-a-old.upto3.by1000 Priority|2'; echo "2 PENDING tess-a-new.
 	awaitListed(t, b, "tess-a-old.2", "Missed:true")
 	awaitListed(t, b, "tess-a-new.2", "Missed:false")
 }
+
+func TestASuspendedJobCountsAsTheNodesThatItHas(t *testing.T) {
+	for state, want := range map[string]int{"PENDING": 4, "RUNNING": 2, "SUSPENDED": 2, "STOPPED": 2} {
+		standIns(t, map[string]string{"squeue": "echo '1 " + state + " tess-a-b.upto4 None|2'"})
+		if pilots, err := (Slurm{Job: Job{Prefix: "tess-a-"}}).List(t.Context()); err != nil || len(pilots) != want {
+			t.Errorf("%s: got %v, %v", state, pilots, err)
+		}
+	}
+}
