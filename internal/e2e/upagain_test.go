@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/node"
 )
 
 func TestUpLeavesTheGridOfAStrangeConfigurationAlone(t *testing.T) {
@@ -41,4 +45,34 @@ func TestUpLeavesOutRemovedServers(t *testing.T) {
 	if got := g.Run("logs", task+".0"); got != "kept" || g.Running(removed[0]) || g.Running(removed[1]) {
 		t.Errorf("the job printed %q, and the grid is\n%s", got, g.Run("grid"))
 	}
+}
+
+func TestUpRenewsTheTokensThatAnAdminHasEnded(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	again := func() {
+		if err := g.Stop(); err != nil {
+			t.Fatal(err)
+		}
+		g = gridtest.Open(t, g.Dir, gridtest.Small(), gridtest.Build(t))
+		g.Run("submit", "--wait", "--", "true")
+	}
+	g.Run("admin", "token", "revoke", "@"+localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r0-s0"))
+	again()
+	g.Run("admin", "key", "rotate")
+	g.Run("admin", "token", "issue", "admin", "admin", "--save", "admin.yaml")
+	g.Eventually("the key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire", "--config", "admin.yaml"); return code == 0 })
+	g.Eventually("a matchmaker has saved that", func() bool { return len(node.SavedDirectory(g.Process("matchmaker-0").Dir).GetKeyIds()) == 1 })
+	again()
+}
+
+func TestDownOnACopyLeavesTheOriginalRunning(t *testing.T) {
+	t.Parallel()
+	g, copied := gridtest.Start(t, gridtest.Small()), t.TempDir()
+	g.Write(copied, "processes.json", must(os.ReadFile(filepath.Join(g.Dir, "processes.json"))))
+	refuses(t, g, "is a copy of", "down", "--dir", copied)
+	if !g.Running("matchmaker-0") {
+		t.Error("the original has stopped")
+	}
+	g.Run("down", "--dir", g.Dir+"/.")
 }

@@ -137,7 +137,23 @@ func Down(dir string) error {
 	} else if err != nil {
 		return err
 	}
+	if original := originalOf(dir, processes); original != "" && len(findRunning(processes)) > 0 {
+		return fmt.Errorf("%s is a copy of %s, and only that is running: stop it with `tess down --dir %[2]s`", dir, original)
+	}
 	return stop(processes)
+}
+
+// originalOf names the folder in which the processes were started, if that exists and is not dir.
+func originalOf(dir string, processes []Process) string {
+	if len(processes) == 0 {
+		return ""
+	}
+	home := filepath.Dir(filepath.Dir(processes[0].Dir))
+	here, _ := os.Stat(dir) // it has just been read
+	if there, err := os.Stat(home); err != nil || os.SameFile(here, there) {
+		return ""
+	}
+	return home
 }
 
 // stop ends factories and pilots first, so that their jobs can save and be released.

@@ -18,7 +18,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/execfile"
@@ -165,6 +164,9 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 		return nil, err
 	}
 	g, err := Prepare(dir, spec)
+	if err == nil {
+		err = g.renewAdmin()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -260,25 +262,12 @@ func (g *Grid) reshape(ctx context.Context, admin *client.Client, before, after 
 	if _, err := admin.Admin.Apply(ctx, &api.ApplyRequest{Layout: d.Layout}); err != nil {
 		return err
 	}
-	if err := g.dropRetiredTokens(d); err != nil {
+	if err := g.dropRefusedTokens(d); err != nil {
 		return err
 	}
 	return g.issueTokens(func(req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
 		return admin.Admin.IssueToken(ctx, req)
 	})
-}
-
-// dropRetiredTokens removes the join tokens whose key an admin has retired, so that they are issued again.
-func (g *Grid) dropRetiredTokens(d *api.Directory) error {
-	for _, n := range g.spec.Nodes {
-		path := n.tokenPath(g.Dir)
-		if invitation, err := auth.ReadInvitation("@" + path); err == nil && !n.Later && !slices.Contains(d.KeyIds, auth.KeyID(invitation.Token)) {
-			if err := os.Remove(path); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // ProgramPath is where [Up] installs the binary of the grid in dir.

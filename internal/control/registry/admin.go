@@ -183,7 +183,7 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 		}
 		for _, n := range s.Nodes() {
 			if n.Status.GetKeyId() != next.Directory.KeyIds[0] {
-				return fmt.Errorf("%s has not taken the new key; start it or remove it first", n.Node.Name)
+				return fmt.Errorf("%s has not taken the new key; start it, mend its disk or remove it first", n.Node.Name)
 			}
 		}
 		if len(next.Masters) > 1 && !req.Force {

@@ -74,9 +74,11 @@ func (s *State) Issue(req *api.IssueTokenRequest) (*api.IssueTokenResponse, erro
 }
 
 // AdminToken is the token of whoever has just made or restored the grid.
-func (s *State) AdminToken() string {
-	id := cmp.Or(s.Lost.GetAdminToken(), newTokenID())
-	return s.Keyring().Sign(auth.Control, &api.Claims{Role: api.Role_ROLE_ADMIN, Name: api.FirstAdmin, Id: id})
+func (s *State) AdminToken() string { return FirstAdminToken(s.Keyring(), s.Lost.GetAdminToken()) }
+
+// FirstAdminToken signs one with a matchmaker's keys. An empty id is a new one.
+func FirstAdminToken(keys *auth.Keyring, id string) string {
+	return keys.Sign(auth.Control, &api.Claims{Role: api.Role_ROLE_ADMIN, Name: api.FirstAdmin, Id: cmp.Or(id, newTokenID())})
 }
 
 func newTokenID() string { return strings.ToLower(rand.Text()[:tokenIDLength]) }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -69,7 +70,10 @@ func (n *Node) loadIdentity() (*api.Identity, error) {
 }
 
 // SavedDirectory returns the last directory that the server in dir knew, or nil.
-func SavedDirectory(dir string) *api.Directory { return savedIdentity(dir).GetGrant().GetDirectory() }
+func SavedDirectory(dir string) *api.Directory { return SavedGrant(dir).GetDirectory() }
+
+// SavedGrant is like SavedDirectory, but gives the node's keys too.
+func SavedGrant(dir string) *api.Grant { return savedIdentity(dir).GetGrant() }
 
 func savedIdentity(dir string) *api.Identity {
 	identity := new(api.Identity)
@@ -189,14 +193,22 @@ func (n *Node) Recertify(ca auth.CA) error {
 // keep adopts an identity and saves it. A disk that is full or hangs costs only the saved copy.
 func (n *Node) keep(identity *api.Identity) error {
 	log := n.Log
+	if c := n.current.Load(); c != nil {
+		n.saver.key.CompareAndSwap(0, newestKey(c.identity))
+	}
 	n.saver.start(func() {
-		if err := n.Folder.Plain(SaveIdentity(n.Folder.Via(n.Dir), identity)); err != nil {
+		err := n.Folder.Plain(SaveIdentity(n.Folder.Via(n.Dir), identity))
+		if said := n.saver.failed.Swap(err != nil); err == nil {
+			n.saver.key.Store(newestKey(identity))
+		} else if !said {
 			log.Warn("cannot save the identity", "error", err)
 		}
 	})
 	n.saver.wait(saveWait)
 	return n.adopt(identity)
 }
+
+func newestKey(identity *api.Identity) uint32 { return identity.Grant.Keys[0].Id }
 
 func (n *Node) adopt(identity *api.Identity) error {
 	key, err := x509.ParsePKCS8PrivateKey(identity.PrivateKey)
@@ -267,7 +279,9 @@ func (n *Node) poll(ctx context.Context) error {
 		status = (*report)()
 	}
 	n.Amend(status)
-	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
+	n.saver.retry()
+	// It reports the key that it would have after a restart, so that this one is not retired.
+	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), cmp.Or(n.saver.key.Load(), newestKey(c.identity))
 	status.Version, status.TakesLent = api.Version(), true
 	if n.saver.stalled() > max(n.Directory().Lease(), callTimeout) {
 		status.Problems = append(status.Problems, "a write to its disk hangs")

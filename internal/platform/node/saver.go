@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,16 +11,34 @@ const saveWait = time.Second
 
 // A saver runs one write at a time, and of those that queue up behind it only the last.
 type saver struct {
-	mu    sync.Mutex
-	next  func()
-	since time.Time     // when the write under way began
-	idle  chan struct{} // closed when no write is left; nil if none is
+	failed atomic.Bool   // the last write did
+	key    atomic.Uint32 // the newest that is on the disk; 0 before the first write
+
+	mu         sync.Mutex
+	next, last func()
+	since      time.Time     // when the write under way began
+	idle       chan struct{} // closed when no write is left; nil if none is
 }
 
 func (s *saver) start(write func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.next = write
+	s.last = write
+	s.runLast()
+}
+
+// retry repeats the last write if it has failed.
+func (s *saver) retry() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failed.Load() {
+		s.runLast()
+	}
+}
+
+// runLast needs s.mu.
+func (s *saver) runLast() {
+	s.next = s.last
 	if s.idle == nil {
 		s.idle, s.since = make(chan struct{}), time.Now()
 		go func() {
