@@ -114,6 +114,7 @@ type Command struct {
 	//	*Command_Prolong
 	//	*Command_Expire
 	//	*Command_GroupQuotas
+	//	*Command_Bill
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -398,6 +399,15 @@ func (x *Command) GetGroupQuotas() *GroupQuotas {
 	return nil
 }
 
+func (x *Command) GetBill() *Bill {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Bill); ok {
+			return x.Bill
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -515,6 +525,10 @@ type Command_GroupQuotas struct {
 	GroupQuotas *GroupQuotas `protobuf:"bytes,274,opt,name=group_quotas,json=groupQuotas,proto3,oneof"`
 }
 
+type Command_Bill struct {
+	Bill *Bill `protobuf:"bytes,380,opt,name=bill,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -570,6 +584,8 @@ func (*Command_Prolong) isCommand_Kind() {}
 func (*Command_Expire) isCommand_Kind() {}
 
 func (*Command_GroupQuotas) isCommand_Kind() {}
+
+func (*Command_Bill) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -3778,8 +3794,10 @@ type Reservation struct {
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Uses          uint32                 `protobuf:"varint,3,opt,name=uses,proto3" json:"uses,omitempty"`
 	MadeAge       int64                  `protobuf:"varint,4,opt,name=made_age,json=madeAge,proto3" json:"made_age,omitempty"`
-	Keepers       []string               `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`                     // each is one of the uses
-	PackData      uint64                 `protobuf:"varint,50,opt,name=pack_data,json=packData,proto3" json:"pack_data,omitempty"` // if it is a pack: the catalogue's id for its data
+	Keepers       []string               `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`                            // each is one of the uses
+	PackData      uint64                 `protobuf:"varint,50,opt,name=pack_data,json=packData,proto3" json:"pack_data,omitempty"`        // if it is a pack: the catalogue's id for its data
+	Group         string                 `protobuf:"bytes,380,opt,name=group,proto3" json:"group,omitempty"`                              // against whose quota it counts
+	GroupAlone    bool                   `protobuf:"varint,381,opt,name=group_alone,json=groupAlone,proto3" json:"group_alone,omitempty"` // and not against its user's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3856,6 +3874,89 @@ func (x *Reservation) GetPackData() uint64 {
 	return 0
 }
 
+func (x *Reservation) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Reservation) GetGroupAlone() bool {
+	if x != nil {
+		return x.GroupAlone
+	}
+	return false
+}
+
+// A Bill makes some of a user's uploads count against a group's quota.
+type Bill struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Objects       []string               `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	Group         string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	GroupAlone    bool                   `protobuf:"varint,4,opt,name=group_alone,json=groupAlone,proto3" json:"group_alone,omitempty"` // they are the group's and no longer the user's, so no quota refuses that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bill) Reset() {
+	*x = Bill{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bill) ProtoMessage() {}
+
+func (x *Bill) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bill.ProtoReflect.Descriptor instead.
+func (*Bill) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Bill) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Bill) GetObjects() []string {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *Bill) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Bill) GetGroupAlone() bool {
+	if x != nil {
+		return x.GroupAlone
+	}
+	return false
+}
+
 // Pack is an upload that its owner's later trees may point into.
 type Pack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3868,7 +3969,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3981,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3994,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -3928,7 +4029,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4041,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4054,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AddPack) GetUser() string {
@@ -3993,7 +4094,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4106,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4119,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -4080,7 +4181,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4193,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4206,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -4134,7 +4235,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4247,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4260,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Keep) GetUser() string {
@@ -4196,7 +4297,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4309,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4322,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -4265,7 +4366,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4378,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4391,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -4335,7 +4436,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4448,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4461,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -4408,7 +4509,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4521,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4534,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -4457,7 +4558,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4570,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4583,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -4534,7 +4635,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4546,7 +4647,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4559,7 +4660,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -4602,7 +4703,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4715,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4728,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -4671,7 +4772,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +4784,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +4797,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -4739,7 +4840,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4852,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4865,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -4805,7 +4906,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4817,7 +4918,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4830,7 +4931,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -4863,7 +4964,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +4976,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +4989,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -4995,7 +5096,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5108,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5121,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -5071,7 +5172,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5184,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5096,7 +5197,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Refusal) GetUser() string {
@@ -5145,7 +5246,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5157,7 +5258,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5170,7 +5271,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Account) GetName() string {
@@ -5240,7 +5341,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xa2\f\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xce\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -5271,7 +5372,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tdelivered\x18\x8f\x02 \x01(\v2\x18.tess.queue.v1.DeliveredH\x00R\tdelivered\x123\n" +
 	"\aprolong\x18\x90\x02 \x01(\v2\x16.tess.queue.v1.ProlongH\x00R\aprolong\x120\n" +
 	"\x06expire\x18\x91\x02 \x01(\v2\x15.tess.queue.v1.ExpireH\x00R\x06expire\x12@\n" +
-	"\fgroup_quotas\x18\x92\x02 \x01(\v2\x1a.tess.queue.v1.GroupQuotasH\x00R\vgroupQuotas\x12/\n" +
+	"\fgroup_quotas\x18\x92\x02 \x01(\v2\x1a.tess.queue.v1.GroupQuotasH\x00R\vgroupQuotas\x12*\n" +
+	"\x04bill\x18\xfc\x02 \x01(\v2\x13.tess.queue.v1.BillH\x00R\x04bill\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"<\n" +
 	"\n" +
@@ -5606,14 +5708,23 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
 	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\x12\x16\n" +
-	"\x06strict\x18( \x01(\bR\x06strict\"\x9b\x01\n" +
+	"\x06strict\x18( \x01(\bR\x06strict\"\xd4\x01\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04uses\x18\x03 \x01(\rR\x04uses\x12\x19\n" +
 	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\x12\x18\n" +
 	"\akeepers\x18\x05 \x03(\tR\akeepers\x12\x1b\n" +
-	"\tpack_data\x182 \x01(\x04R\bpackData\"a\n" +
+	"\tpack_data\x182 \x01(\x04R\bpackData\x12\x15\n" +
+	"\x05group\x18\xfc\x02 \x01(\tR\x05group\x12 \n" +
+	"\vgroup_alone\x18\xfd\x02 \x01(\bR\n" +
+	"groupAlone\"k\n" +
+	"\x04Bill\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x12\x1f\n" +
+	"\vgroup_alone\x18\x04 \x01(\bR\n" +
+	"groupAlone\"a\n" +
 	"\x04Pack\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x16\n" +
 	"\x06sample\x18\x02 \x03(\x06R\x06sample\x12\x18\n" +
@@ -5741,7 +5852,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -5778,69 +5889,70 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Control)(nil),          // 32: tess.queue.v1.Control
 	(*Reserve)(nil),          // 33: tess.queue.v1.Reserve
 	(*Reservation)(nil),      // 34: tess.queue.v1.Reservation
-	(*Pack)(nil),             // 35: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 36: tess.queue.v1.AddPack
-	(*Software)(nil),         // 37: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 38: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 39: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 40: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 41: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 42: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 43: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 44: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 45: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 46: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 47: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 48: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 49: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 50: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 51: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 52: tess.queue.v1.Refusal
-	(*Account)(nil),          // 53: tess.queue.v1.Account
-	nil,                      // 54: tess.queue.v1.GroupQuotas.BytesEntry
-	nil,                      // 55: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 56: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 57: tess.queue.v1.Plan.MetaEntry
-	nil,                      // 58: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 59: tess.v1.Report
-	(*api.AttemptID)(nil),    // 60: tess.v1.AttemptID
-	(api.Cause)(0),           // 61: tess.v1.Cause
-	(*api.StockedJobs)(nil),  // 62: tess.v1.StockedJobs
-	(*api.Attempt)(nil),      // 63: tess.v1.Attempt
-	(*api.Resources)(nil),    // 64: tess.v1.Resources
-	(*api.Lineage)(nil),      // 65: tess.v1.Lineage
-	(*api.File)(nil),         // 66: tess.v1.File
-	(*api.Needs)(nil),        // 67: tess.v1.Needs
-	(*api.Reused)(nil),       // 68: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 69: tess.v1.TaskSpec
-	(*api.Seeds)(nil),        // 70: tess.v1.Seeds
-	(api.Outcome)(0),         // 71: tess.v1.Outcome
-	(*api.Omission)(nil),     // 72: tess.v1.Omission
-	(*api.Part)(nil),         // 73: tess.v1.Part
-	(*api.Stored)(nil),       // 74: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 75: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 76: tess.v1.Upload
+	(*Bill)(nil),             // 35: tess.queue.v1.Bill
+	(*Pack)(nil),             // 36: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 37: tess.queue.v1.AddPack
+	(*Software)(nil),         // 38: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 39: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 40: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 41: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 42: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 43: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 44: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 45: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 46: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 47: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 48: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 49: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 50: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 51: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 52: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 53: tess.queue.v1.Refusal
+	(*Account)(nil),          // 54: tess.queue.v1.Account
+	nil,                      // 55: tess.queue.v1.GroupQuotas.BytesEntry
+	nil,                      // 56: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 57: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 58: tess.queue.v1.Plan.MetaEntry
+	nil,                      // 59: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 60: tess.v1.Report
+	(*api.AttemptID)(nil),    // 61: tess.v1.AttemptID
+	(api.Cause)(0),           // 62: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 63: tess.v1.StockedJobs
+	(*api.Attempt)(nil),      // 64: tess.v1.Attempt
+	(*api.Resources)(nil),    // 65: tess.v1.Resources
+	(*api.Lineage)(nil),      // 66: tess.v1.Lineage
+	(*api.File)(nil),         // 67: tess.v1.File
+	(*api.Needs)(nil),        // 68: tess.v1.Needs
+	(*api.Reused)(nil),       // 69: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 70: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 71: tess.v1.Seeds
+	(api.Outcome)(0),         // 72: tess.v1.Outcome
+	(*api.Omission)(nil),     // 73: tess.v1.Omission
+	(*api.Part)(nil),         // 74: tess.v1.Part
+	(*api.Stored)(nil),       // 75: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 76: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 77: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
 	20, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
 	32, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
 	33, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	39, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	41, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	42, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	44, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	40, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	40, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	42, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	43, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	45, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	41, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
 	10, // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
 	21, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	36, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	38, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	40, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	37, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	39, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	41, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
 	22, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	45, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	43, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	47, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	52, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	46, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	44, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	48, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	53, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
 	2,  // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
 	12, // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
 	4,  // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
@@ -5848,77 +5960,78 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	7,  // 23: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
 	8,  // 24: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
 	9,  // 25: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
-	39, // 26: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 27: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
-	6,  // 28: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
-	54, // 29: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
-	11, // 30: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	19, // 31: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	59, // 32: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	60, // 33: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	16, // 34: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	18, // 35: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	15, // 36: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	17, // 37: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	14, // 38: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
-	61, // 39: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	62, // 40: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
-	19, // 41: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
-	59, // 42: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
-	60, // 43: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	60, // 44: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	63, // 45: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	64, // 46: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	26, // 47: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	23, // 48: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	24, // 49: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	65, // 50: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	23, // 51: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	24, // 52: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	26, // 53: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	65, // 54: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	27, // 55: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
-	66, // 56: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	67, // 57: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	55, // 58: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	56, // 59: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	68, // 60: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
-	57, // 61: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
-	69, // 62: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	58, // 63: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	3,  // 64: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	70, // 65: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
-	27, // 66: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
-	29, // 67: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	71, // 68: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	19, // 69: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	29, // 70: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	72, // 71: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	31, // 72: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	73, // 73: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	30, // 74: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 75: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	74, // 76: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	35, // 77: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	66, // 78: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	75, // 79: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	76, // 80: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	37, // 81: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	66, // 82: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	70, // 83: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	70, // 84: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
-	46, // 85: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	74, // 86: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	48, // 87: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	74, // 88: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	53, // 89: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	70, // 90: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	70, // 91: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	35, // 26: tess.queue.v1.Command.bill:type_name -> tess.queue.v1.Bill
+	40, // 27: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 28: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
+	6,  // 29: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
+	55, // 30: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	11, // 31: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	19, // 32: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	60, // 33: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	61, // 34: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	16, // 35: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	18, // 36: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	15, // 37: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	17, // 38: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	14, // 39: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
+	62, // 40: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	63, // 41: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	19, // 42: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
+	60, // 43: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	61, // 44: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	61, // 45: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	64, // 46: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	65, // 47: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	26, // 48: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	23, // 49: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	24, // 50: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	66, // 51: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	23, // 52: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	24, // 53: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	26, // 54: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	66, // 55: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	27, // 56: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
+	67, // 57: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	68, // 58: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	56, // 59: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	57, // 60: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	69, // 61: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	58, // 62: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
+	70, // 63: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	59, // 64: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	3,  // 65: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	71, // 66: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	27, // 67: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
+	29, // 68: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	72, // 69: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	19, // 70: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	29, // 71: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	73, // 72: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	31, // 73: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	74, // 74: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	30, // 75: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 76: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	75, // 77: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	36, // 78: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	67, // 79: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	76, // 80: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	77, // 81: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	38, // 82: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	67, // 83: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	71, // 84: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	71, // 85: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	47, // 86: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	75, // 87: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	49, // 88: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	75, // 89: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	54, // 90: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	71, // 91: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	71, // 92: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -5953,6 +6066,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Prolong)(nil),
 		(*Command_Expire)(nil),
 		(*Command_GroupQuotas)(nil),
+		(*Command_Bill)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -5961,7 +6075,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
