@@ -30,14 +30,14 @@ const gridFileVersion = 1
 
 type regionEntry struct {
 	Name      string                `yaml:"name"`                      // the region's name
-	Link      units.Rate            `yaml:"link,omitempty"`            // the most that its link may carry each way; without it, the rate is only measured
+	Link      units.Rate            `yaml:"link,omitempty"`            // the most that fetches may take of its link each way; without it, the rate is only measured
 	Sites     []string              `yaml:"sites,flow"`                // the names of its sites
 	SiteLinks map[string]units.Rate `yaml:"site_links,flow,omitempty"` // what a site's pilots can read together, as in `{mit: 40Gb/s}`; it steers jobs, and slows no read
 }
 
 type sharedEntry struct {
 	Name    string     `yaml:"name"`         // the link's name
-	Link    units.Rate `yaml:"link"`         // the most that it may carry each way
+	Link    units.Rate `yaml:"link"`         // the most that fetches may take of it each way
 	Regions []string   `yaml:"regions,flow"` // the regions behind it; a region is behind at most one
 }
 

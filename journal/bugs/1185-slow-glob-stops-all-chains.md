@@ -12,4 +12,4 @@
 
 **Cost.** One user's tasks start four at a time, and a request's matching is no longer parallel. Neither is measured.
 
-**Still open.** `cancel` does not interrupt a start, which ends by its budget. Not attempted.
+**Second fix.** `cancel` did not interrupt a start, which ended only by its budget. A start now ends with its task. `TestACancelInterruptsAStart` tests that context, and so could not be run on the old code.

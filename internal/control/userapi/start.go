@@ -73,11 +73,32 @@ func (svc *Service) ownerOf(task uint64) (user string) {
 }
 
 func (svc *Service) tryStart(ctx context.Context, task uint64) {
+	ctx, stop := svc.whileOpen(ctx, task)
+	defer stop()
 	began := time.Now()
 	if err := crash.Catch(ctx, func() error { return svc.start(ctx, task) }); err != nil && ctx.Err() == nil {
 		svc.front.Note(ctx, fmt.Sprintf("start task %d", task), err)
 		time.AfterFunc(max(startPause, time.Since(began)), func() { svc.starts.add([]uint64{task}) })
 	}
+}
+
+// whileOpen returns a context that also ends when a task does, as by a cancel.
+func (svc *Service) whileOpen(ctx context.Context, task uint64) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	settled, unwatch := svc.settled.watch(task)
+	go func() {
+		defer unwatch()
+		for ctx.Err() == nil {
+			select {
+			case <-settled:
+				if !slices.Contains(svc.Queue.Awaiting(), task) {
+					cancel()
+				}
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 func (svc *Service) start(ctx context.Context, task uint64) error {

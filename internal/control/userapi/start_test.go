@@ -11,14 +11,19 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
 	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
-func TestAStartThatIsTooLargeForTheLogFailsItsTask(t *testing.T) {
+func newService(t *testing.T) *Service {
 	g, q := nodetest.New(t, nil), queue.New()
-	svc := New(Config{
+	return New(Config{
 		Node: g.Matchmaker, Queue: q, Directory: g.Directory, Log: replicatest.Start(t, map[byte]replica.Machine{queue.Tag: q}),
 		Known: func(uint32) bool { return true },
 	})
+}
+
+func TestAStartThatIsTooLargeForTheLogFailsItsTask(t *testing.T) {
+	svc := newService(t)
 	propose := func(c *queue.Command) uint64 {
 		result, err := svc.front.Propose(t.Context(), c)
 		if err != nil {
@@ -56,5 +61,28 @@ func TestAStartThatIsTooLargeForTheLogFailsItsTask(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestACancelInterruptsAStart(t *testing.T) {
+	svc := newService(t)
+	program := &api.Program{Command: []string{"true"}}
+	for _, spec := range []*api.TaskSpec{{Program: program, Count: 1}, {Program: program, InputTasks: []uint64{1}}, {Program: program, InputTasks: []uint64{1}}} {
+		if _, err := svc.Submit(t.Context(), &api.SubmitRequest{Spec: spec}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	during := func(action string, task uint64) context.Context {
+		ctx, stop := svc.whileOpen(t.Context(), task)
+		t.Cleanup(stop)
+		if _, err := svc.Control(t.Context(), &api.ControlRequest{Action: action, Task: task}); err != nil {
+			t.Fatal(err)
+		}
+		return ctx
+	}
+	held, cancelled := during("hold", 2), during("cancel", 3)
+	waittest.Until(t, "the start is interrupted", func() bool { return cancelled.Err() != nil })
+	if held.Err() != nil {
+		t.Error("a hold interrupted one too")
 	}
 }
