@@ -1,6 +1,7 @@
 package userapi
 
 import (
+	"context"
 	"strings"
 	"testing"
 
