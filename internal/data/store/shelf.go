@@ -55,7 +55,7 @@ func (h shelf) sendRecalled(ctx context.Context, file *api.File, req content.Req
 		}
 	}()
 	m, err := h.s.recalls.await(ctx, string(file.Digest())+string(file.GetHash()), h.s.patience(), req, out, func(ctx context.Context, moved func()) (member, error) {
-		return h.recallMember(ctx, file, moved)
+		return h.recallMember(ctx, file, req.MayDelay, moved)
 	})
 	if err != nil {
 		return err
@@ -69,8 +69,8 @@ func (h shelf) sendRecalled(ctx context.Context, file *api.File, req content.Req
 	return out.Send(m.tree, io.NewSectionReader(object, m.offset+offset, length))
 }
 
-// recallMember finds a file at its destination, and reads it through if its tree is not known.
-func (h shelf) recallMember(ctx context.Context, file *api.File, moved func()) (member, error) {
+// recallMember finds a file at its destination, and reads it through if its tree is not known. Otherwise, with probe, it waits for one byte.
+func (h shelf) recallMember(ctx context.Context, file *api.File, probe bool, moved func()) (member, error) {
 	manifest, object, err := h.s.courier.Recall(ctx, file.GetObject())
 	if err != nil {
 		return member{}, err
@@ -80,11 +80,16 @@ func (h shelf) recallMember(ctx context.Context, file *api.File, moved func()) (
 	if !ok || f.Hash != parcel.HashFrom(file.GetHash()) {
 		return member{}, packs.ErrNotFound
 	}
-	return h.s.trees.get("recalled "+string(file.Digest()), func() (member, error) {
+	m, err := h.s.trees.get("recalled "+string(file.Digest()), func() (member, error) {
+		probe = false
 		tree, err := content.BuildTree(io.TeeReader(io.NewSectionReader(object, f.Offset, f.Size), liveness.Progress(moved)), f.Size)
 		if err == nil && tree.Hash != content.Hash(f.Hash) {
 			err = content.ErrCorrupt
 		}
 		return member{offset: f.Offset, tree: tree}, err
 	})
+	if err == nil && probe && f.Size > 0 {
+		_, err = object.ReadAt(make([]byte, 1), f.Offset+f.Size-1)
+	}
+	return m, err
 }
