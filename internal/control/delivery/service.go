@@ -261,6 +261,9 @@ func (svc *Service) DescribeJob(r pebble.Reader, chain queue.Chain, job *queue.J
 		var done bool
 		if done, err = all[i].Has(r, job.Number); done {
 			lines = append(lines, fmt.Sprintf("its outputs are at %s/%s", all[i].To(), results.JobFolder(job.Number)))
+			if all[i].GetDropCopies() && !job.History.GetDropped() {
+				lines = append(lines, "the stores have kept their copies, since that destination was no longer durable, or a store may have been of release 0.6: export the task there again to drop them")
+			}
 		} else {
 			lines = append(lines, fmt.Sprintf("its outputs have yet to reach %s: see `tess why %d`", all[i].To(), task))
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestAStoreThatIsUnheardIsNotTakenToReadDroppedOutputs(t *testing.T) {
@@ -19,4 +20,9 @@ func TestAStoreThatIsUnheardIsNotTakenToReadDroppedOutputs(t *testing.T) {
 			t.Errorf("%+v", c)
 		}
 	}
+}
+
+func TestAStoreThatHasBeenDownSinceTheUpgradeKeepsNoCopies(t *testing.T) {
+	old := mayBeOldStore(&api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}})
+	bugtest.Shows(t, old, "4418: a store of 0.7.0 that no new leader has heard is taken for one of 0.6", old)
 }

@@ -21,8 +21,7 @@ func (s *State) admitFolder(claims *api.Claims, now *api.ServerFolder) error {
 		s.forgetFolder(name)
 	}
 	was := s.Folders[name]
-	lost := (now.GetEmpty() || was.GetEmpty()) && bytes.Equal(was.GetPath(), now.GetPath()) &&
-		len(now.GetMount()) < len(was.GetMount()) && bytes.HasPrefix(was.GetMount(), now.GetMount())
+	lost := (now.GetEmpty() || was.GetEmpty()) && lostMount(was, now)
 	switch {
 	case now == nil:
 	case !lost:
@@ -37,6 +36,15 @@ func (s *State) admitFolder(claims *api.Claims, now *api.ServerFolder) error {
 		s.Unmounted, was.Empty = name, true
 	}
 	return nil
+}
+
+func lostMount(was, now *api.ServerFolder) bool {
+	return bytes.Equal(was.GetPath(), now.GetPath()) && len(now.GetMount()) < len(was.GetMount()) && bytes.HasPrefix(was.GetMount(), now.GetMount())
+}
+
+// mayLackDisk reports whether a store that joins again may be under a mount point. An older copy of its folder may lie there.
+func (s *State) mayLackDisk(name string, now *api.ServerFolder) bool {
+	return now.GetEmpty() || now.GetBlankDisk() || lostMount(s.Folders[name], now)
 }
 
 func (s *State) forgetFolder(name string) {

@@ -36,3 +36,25 @@ func TestOnlyOneStoreIsLetInWithoutItsDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreInAnOldFolderUnderItsMountIsDoubted(t *testing.T) {
+	on := func(mount string) *api.ServerFolder {
+		return &api.ServerFolder{Path: []byte("/data/s"), Mount: []byte(mount)}
+	}
+	s := &State{Folders: map[string]*api.ServerFolder{"a": on("/data")}}
+	for mount, want := range map[string]bool{"/": true, "/data": false, "/data/s": false} {
+		if s.mayLackDisk("a", on(mount)) != want {
+			t.Errorf("on %s, want %t", mount, want)
+		}
+	}
+}
+
+func TestAStoresReleaseIsNotedFromItsReportsToo(t *testing.T) {
+	store := &api.Node{Name: "a", Role: api.Role_ROLE_STORE}
+	for _, delivers := range []bool{false, true} {
+		(&State{Directory: &api.Directory{Nodes: []*api.Node{store}}}).learn("a", &api.NodeStatus{Delivers: delivers})
+		if (store.GetVocabulary() > 0) != delivers {
+			t.Errorf("delivers is %t, and it has %v", delivers, store)
+		}
+	}
+}

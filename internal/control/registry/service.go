@@ -129,7 +129,7 @@ func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, e
 				return err
 			}
 		}
-		if known := next.Directory.Node(caller.GetName()); known != nil && (req.GetFolder().GetEmpty() || req.GetFolder().GetBlankDisk()) {
+		if known := next.Directory.Node(caller.GetName()); known != nil && next.mayLackDisk(known.Name, req.GetFolder()) {
 			known.EmptiedMs = s.log.Now().UnixMilli()
 		}
 		if err := next.Admit(caller, req); err != nil {
