@@ -963,6 +963,7 @@ type DeliveryOrder struct {
 	TopMarked     bool                   `protobuf:"varint,9,opt,name=top_marked,json=topMarked,proto3" json:"top_marked,omitempty"`    // a claim at a folder on the stores' machines needs the mark at the destination's top
 	Survey        *Survey                `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`                           // if set, the order is only this
 	Mounts        []string               `protobuf:"bytes,11,rep,name=mounts,proto3" json:"mounts,omitempty"`                           // folders, from the destination's top, at which some store has seen a disk mounted
+	CopyOf        *Destination           `protobuf:"bytes,12,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`             // the order fails if the folder lacks something that it has there
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1071,13 @@ func (x *DeliveryOrder) GetSurvey() *Survey {
 func (x *DeliveryOrder) GetMounts() []string {
 	if x != nil {
 		return x.Mounts
+	}
+	return nil
+}
+
+func (x *DeliveryOrder) GetCopyOf() *Destination {
+	if x != nil {
+		return x.CopyOf
 	}
 	return nil
 }
@@ -1527,7 +1535,7 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
 	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
-	"\x04task\x18\x04 \x01(\x04R\x04task\"\xfd\x02\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\xac\x03\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1542,7 +1550,8 @@ const file_api_delivery_proto_rawDesc = "" +
 	"top_marked\x18\t \x01(\bR\ttopMarked\x12'\n" +
 	"\x06survey\x18\n" +
 	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\x12\x16\n" +
-	"\x06mounts\x18\v \x03(\tR\x06mounts\"\xb8\x01\n" +
+	"\x06mounts\x18\v \x03(\tR\x06mounts\x12-\n" +
+	"\acopy_of\x18\f \x01(\v2\x14.tess.v1.DestinationR\x06copyOf\"\xb8\x01\n" +
 	"\x06Survey\x12(\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x14.tess.v1.Survey.StepR\x04step\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\tR\x05probe\"n\n" +
@@ -1635,28 +1644,29 @@ var file_api_delivery_proto_depIdxs = []int32{
 	1,  // 3: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
 	18, // 4: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
 	16, // 5: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
-	0,  // 6: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
-	22, // 7: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
-	21, // 8: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
-	20, // 9: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
-	17, // 10: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
-	21, // 11: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
-	23, // 12: tess.v1.Consigned.files:type_name -> tess.v1.Member
-	5,  // 13: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
-	6,  // 14: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
-	7,  // 15: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
-	10, // 16: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
-	13, // 17: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
-	3,  // 18: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
-	4,  // 19: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
-	8,  // 20: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
-	11, // 21: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
-	14, // 22: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 6: tess.v1.DeliveryOrder.copy_of:type_name -> tess.v1.Destination
+	0,  // 7: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
+	22, // 8: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
+	21, // 9: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
+	20, // 10: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
+	17, // 11: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
+	21, // 12: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
+	23, // 13: tess.v1.Consigned.files:type_name -> tess.v1.Member
+	5,  // 14: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
+	6,  // 15: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
+	7,  // 16: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
+	10, // 17: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
+	13, // 18: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
+	3,  // 19: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
+	4,  // 20: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
+	8,  // 21: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
+	11, // 22: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
+	14, // 23: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_delivery_proto_init() }

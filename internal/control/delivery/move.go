@@ -1,7 +1,9 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,51 +13,80 @@ import (
 	"example.org/tess/internal/results"
 )
 
-// mostSought bounds the folders that are looked for at a destination's new url.
+// mostSought bounds the folders of each kind that are looked for at a destination's new url.
 const mostSought = 256
 
-// CheckMove refuses a new url for a destination, if the folders that have only copies have not gone there.
+// A move is a new url for a destination.
+type move struct {
+	*Service
+	from, to *api.Destination
+}
+
+// CheckMove refuses a new url for a destination, if the folders that have only copies have not gone there, or a copy of a folder may yet be outdated.
 // One that is at neither url may have been deleted by its owner, and does not count if some other has moved.
 func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) error {
-	var sole []*queue.Delivery
+	var open, sole []*queue.Delivery
 	if err := svc.eachClaimed(func(d *queue.Delivery) bool {
-		if d.GetDestination() == to.GetName() && d.GetDropCopies() && d.GetJobs() > 0 {
+		if here := d.GetDestination() == to.GetName(); here && !d.GetClosed() {
+			open = append(open, d)
+		} else if here && hasOnlyCopies(d) {
 			sole = append(sole, d)
 		}
 		return true
-	}); err != nil || len(sole) == 0 {
+	}); err != nil {
 		return err
 	}
-	type finding struct {
-		*queue.Delivery
-		missing    error
-		leftBehind bool
-	}
-	found := make([]finding, min(len(sole), mostSought))
+	sought := slices.Concat(spread(open), spread(sole))
+	missing, refusals := make([]error, len(sought)), make([]error, len(sought))
 	var all sync.WaitGroup
-	for i := range found {
-		all.Go(func() {
-			d := sole[i*len(sole)/len(found)]
-			missing := svc.seeMark(ctx, to, d)
-			found[i] = finding{d, missing, missing != nil && svc.seeMark(ctx, from, d) == nil}
-		})
+	for i, d := range sought {
+		all.Go(func() { missing[i], refusals[i] = move{svc, from, to}.check(ctx, d) })
 	}
 	all.Wait()
-	i := slices.IndexFunc(found, func(f finding) bool { return f.leftBehind })
-	if i < 0 && slices.ContainsFunc(found, func(f finding) bool { return f.missing == nil }) {
-		return ctx.Err()
+	if i := slices.IndexFunc(sought, hasOnlyCopies); i >= 0 && !slices.Contains(missing, nil) {
+		return leftBehind(sought[i], missing[i])
 	}
-	f := found[max(i, 0)]
-	return fmt.Errorf("%s has the only copy of the outputs of task %d, and is not found at the new url (%w): "+
-		"first copy all there, hidden files too, or remove such tasks", f.To(), f.GetTask(), f.missing)
+	return cmp.Or(append(refusals, ctx.Err())...)
 }
 
-// seeMark returns nil if some store finds a delivery's folder at a destination.
-func (svc *Service) seeMark(ctx context.Context, at *api.Destination, d *queue.Delivery) error {
-	order := &api.DeliveryOrder{Destination: at, Folder: d.GetFolder(), Owner: results.Mark(d.GetTask(), svc.Front.Node.Authority().Certificate)}
-	_, err := svc.inTurn(ctx, at, nil, func(store string) error {
-		_, err := svc.ask(ctx, store, order, nil)
+func hasOnlyCopies(d *queue.Delivery) bool { return d.GetDropCopies() && d.GetJobs() > 0 }
+
+func spread(all []*queue.Delivery) []*queue.Delivery {
+	some := make([]*queue.Delivery, min(len(all), mostSought))
+	for i := range some {
+		some[i] = all[i*len(all)/len(some)]
+	}
+	return some
+}
+
+func leftBehind(d *queue.Delivery, why error) error {
+	return fmt.Errorf("%s has the only copy of the outputs of task %d, and is not whole at the new url (%w): "+
+		"first copy all there, hidden files too, or remove such tasks", d.To(), d.GetTask(), why)
+}
+
+// check says why a delivery's folder is not found at the new url, if so, and why that delivery forbids the move, if it does.
+func (m move) check(ctx context.Context, d *queue.Delivery) (missing, refusal error) {
+	try := func(order *api.DeliveryOrder) error {
+		order.Folder, order.Owner = d.GetFolder()+order.GetFolder(), results.Mark(d.GetTask(), m.Front.Node.Authority().Certificate)
+		_, err := m.inTurn(ctx, order.GetDestination(), nil, func(store string) error {
+			_, err := m.ask(ctx, store, order, nil)
+			return err
+		})
 		return err
-	})
-	return err
+	}
+	missing = try(&api.DeliveryOrder{Destination: m.to})
+	switch probe := "/.tess-parts/" + rand.Text(); {
+	case missing != nil && !d.GetDropCopies(), try(&api.DeliveryOrder{Destination: m.from}) != nil:
+	case missing != nil:
+		refusal = leftBehind(d, missing)
+	case d.GetClosed():
+		if err := try(&api.DeliveryOrder{Destination: m.to, CopyOf: m.from}); err != nil {
+			refusal = leftBehind(d, err)
+		}
+	case try(&api.DeliveryOrder{Destination: m.to, Folder: probe, Claim: true}) != nil, try(&api.DeliveryOrder{Destination: m.from, Folder: probe}) != nil:
+		// So the two urls are not doors to one storage.
+		refusal = fmt.Errorf("task %d is being delivered to %s, so the copy at the new url may lack jobs: let that end or give it up, and copy again; "+
+			"or else put the old url out of the stores' reach before you copy for the last time", d.GetTask(), d.To())
+	}
+	return missing, refusal
 }

@@ -130,7 +130,7 @@ func (c *Courier) Deliver(r *http.Request, beat *liveness.Heartbeat) ([]byte, er
 		return nil, err
 	}
 	if t.order.GetSurvey().GetStep() == api.Survey_STEP_MOUNTS {
-		return proto.Marshal(&api.DeliveryResult{Mounts: c.rememberMounts(t.order.GetDestination().GetUrl(), t.order.GetMounts())})
+		return proto.Marshal(&api.DeliveryResult{Mounts: c.hearMounts(r.Context(), t.order)})
 	} else if t.order.GetSurvey() != nil {
 		view, err := c.survey(r.Context(), t.order)
 		return proto.Marshal(&api.DeliveryResult{Top: view, Hitch: hitch(err)})
@@ -179,8 +179,10 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		if err := d.look(ctx, t.patience(), t.checkMark); err != nil {
 			return nil, err
 		}
-		if t.markSeen = true; t.order.GetManifestOf() != 0 {
+		if t.markSeen, t.folder = true, t.folder.Made(); t.order.GetManifestOf() != 0 {
 			return nil, t.putManifest(ctx, rest)
+		} else if t.order.GetCopyOf() != nil {
+			return nil, d.look(ctx, t.patience(), t.checkCopy)
 		}
 	}
 	orders := t.order.GetConsignments()
@@ -200,6 +202,14 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		return consigned, nil
 	}
 	return consigned, t.folder.Flush(slices.Concat(names...)...)
+}
+
+func (t *trip) checkCopy(ctx context.Context) error {
+	original, err := t.destination(t.order.GetCopyOf())
+	if err != nil {
+		return nil //nolint:nilerr // this store may have credentials only for the new place
+	}
+	return t.folder.CheckCopy(ctx, original.In(t.order.GetFolder(), t.moved), results.ManifestName)
 }
 
 // checkMark keeps a task out of another's folder. The mark is made once, so it also shows that this store sees the same storage as the others.

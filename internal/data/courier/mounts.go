@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,17 +14,24 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/folder"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // A folder below a destination's top, such as a group's, may be a disk of its own, which the top's mark says nothing of.
 // So the stores remember each mount point that a delivery has crossed.
 
-// rememberMounts adds to the mount points that the store knows below a top, and returns them all.
+// The store's lists of the mount points below a top.
+const (
+	knownMounts = "-mounts"
+	seenMounts  = "-own-mounts" // on its own machine
+)
+
+// rememberMounts adds to one of those lists, and returns it.
 // The other stores have them too, so it does without its own disk if that is full or fails.
-func (c *Courier) rememberMounts(top string, more []string) []string {
+func (c *Courier) rememberMounts(top, list string, more []string) []string {
 	c.remembering.Lock()
 	defer c.remembering.Unlock()
-	file := c.memoryOf(top) + "-mounts"
+	file := c.memoryOf(top) + list
 	text, _ := os.ReadFile(file)
 	known := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
 	all := api.JoinMounts(known, more)
@@ -36,8 +44,8 @@ func (c *Courier) rememberMounts(top string, more []string) []string {
 }
 
 // crossMounts returns the mount points on the way from a top to a folder below it. It fails if a known one is now a bare folder, or gone.
-// One that has folders in it passes: its files have been moved off that disk, or this machine serves them to the others.
-func crossMounts(top, below string, known []string, mountOf func(string) (folder.Mount, error)) (crossed []string, err error) {
+// One that has folders in it passes unless it has been seen mounted here, since this machine may serve it to the others.
+func crossMounts(top, below string, known, seen []string, mountOf func(string) (folder.Mount, error)) (crossed []string, err error) {
 	if top, err = filepath.EvalSymlinks(top); err != nil {
 		return nil, err
 	}
@@ -48,7 +56,7 @@ func crossMounts(top, below string, known []string, mountOf func(string) (folder
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
 			}
-			inUse = slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() || e.Name() == api.TopMark })
+			inUse = slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() && !slices.Contains(seen, below) || e.Name() == api.TopMark })
 		}
 		if mount, err := mountOf(dir); err != nil {
 			return nil, err
@@ -63,8 +71,28 @@ func crossMounts(top, below string, known []string, mountOf func(string) (folder
 
 // checkMounts is crossMounts for a folder that is about to be begun.
 func (t *trip) checkMounts(top string) error {
-	known := t.rememberMounts(top, t.order.GetMounts())
-	crossed, err := crossMounts(top, t.order.GetFolder(), known, folder.MountOf)
-	t.mounts.Store(new(t.rememberMounts(top, append(known, crossed...))))
+	known := t.rememberMounts(top, knownMounts, t.order.GetMounts())
+	crossed, err := crossMounts(top, t.order.GetFolder(), known, t.rememberMounts(top, seenMounts, nil), folder.MountOf)
+	t.rememberMounts(top, seenMounts, crossed)
+	t.mounts.Store(new(t.rememberMounts(top, knownMounts, append(known, crossed...))))
 	return err
+}
+
+// hearMounts takes the mount points that other stores have seen, notes which are such here too, and returns all that it knows.
+func (c *Courier) hearMounts(ctx context.Context, order *api.DeliveryOrder) []string {
+	top := order.GetDestination().GetUrl()
+	if d, err := c.destination(order.GetDestination()); err == nil && len(order.GetMounts()) > 0 {
+		_ = d.look(ctx, c.patience()/liveness.StuckAfter, func(context.Context) error { // a claim reports a disk that hangs
+			seen := c.rememberMounts(top, seenMounts, nil)
+			for _, point := range order.GetMounts() {
+				if !slices.Contains(seen, point) {
+					crossed, _ := crossMounts(top, point, nil, nil, folder.MountOf)
+					seen = append(seen, crossed...)
+				}
+			}
+			c.rememberMounts(top, seenMounts, seen)
+			return nil
+		})
+	}
+	return c.rememberMounts(top, knownMounts, order.GetMounts())
 }

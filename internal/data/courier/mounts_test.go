@@ -30,7 +30,7 @@ func TestAFolderIsNotBegunUnderAMountPointThatHasLostItsDisk(t *testing.T) {
 		} else if err := os.WriteFile(filepath.Join(top, c.file), nil, 0o666); err != nil {
 			t.Fatal(err)
 		}
-		crossed, err := crossMounts(top, c.below, []string{point}, func(dir string) (folder.Mount, error) {
+		crossed, err := crossMounts(top, c.below, []string{point}, nil, func(dir string) (folder.Mount, error) {
 			if above, _, within := strings.Cut(dir, point); within && c.mounted {
 				return folder.Mount{Point: above + point}, nil
 			}
@@ -39,5 +39,14 @@ func TestAFolderIsNotBegunUnderAMountPointThatHasLostItsDisk(t *testing.T) {
 		if (err == nil) != c.want || slices.Equal(crossed, []string{point}) != c.mounted {
 			t.Errorf("%+v: crossed %v, with %v", c, crossed, err)
 		}
+	}
+}
+
+func TestFoldersDoNotExcuseAMountPointThatThisStoreHasSeen(t *testing.T) {
+	top, points := t.TempDir(), []string{"all"}
+	if err := os.MkdirAll(top+"/all/old", 0o777); err != nil {
+		t.Fatal(err)
+	} else if _, err := crossMounts(top, "all/skim", points, points, folder.MountOf); err == nil {
+		t.Error("it has passed")
 	}
 }

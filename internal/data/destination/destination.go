@@ -87,11 +87,15 @@ type Folder struct {
 	backend backend
 	path    string
 	moved   func()
+	made    bool
 }
+
+// Made returns the folder as one that exists. No write on this machine makes it again, as it would under a mount point that has lost its disk.
+func (f *Folder) Made() *Folder { return &Folder{f.backend, f.path, f.moved, true} }
 
 // In returns a folder, given its path from the top. moved is called as bytes pass.
 func (d *Destination) In(folder string, moved func()) *Folder {
-	return &Folder{d.backend, folder, moved}
+	return &Folder{d.backend, folder, moved, false}
 }
 
 // A File is one to be written. Its Name is relative to the folder.

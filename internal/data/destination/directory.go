@@ -20,8 +20,18 @@ import (
 // one could lead into another's folder, which os.Root would allow.
 type directory string
 
-// open returns a folder, which it makes if asked to. It never makes the top, which may be a disk that is not mounted.
-func (d directory) open(folder string, create bool) (*os.File, error) {
+func (d directory) open(folder string) (*os.File, error) { return d.walk(folder, folder) }
+
+// make is open for a folder within another, which it makes if need be.
+func (d directory) make(folder string, in *Folder) (*os.File, error) {
+	if in.made {
+		return d.walk(folder, in.path)
+	}
+	return d.walk(folder, "")
+}
+
+// walk opens a folder, and makes what is missing below the part of its path that is given. It never makes the top, which may be a disk that is not mounted.
+func (d directory) walk(folder, given string) (*os.File, error) {
 	dir, err := os.OpenFile(string(d), os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, errors.New(err.Error()) // it says nothing of any file
@@ -33,7 +43,7 @@ func (d directory) open(folder string, create bool) (*os.File, error) {
 	for name := range strings.SplitSeq(folder, "/") {
 		walked = path.Join(walked, name)
 		next, err := openIn(dir, walked, unix.O_DIRECTORY, 0)
-		if create && errors.Is(err, fs.ErrNotExist) {
+		if len(walked) > len(given) && errors.Is(err, fs.ErrNotExist) {
 			if err = failure("make", walked, unix.Mkdirat(fd(dir), name, 0o777)); err == nil || errors.Is(err, fs.ErrExist) {
 				next, err = openIn(dir, walked, unix.O_DIRECTORY, 0)
 			}
@@ -73,7 +83,7 @@ func failure(op, name string, err error) error {
 }
 
 func (d directory) read(_ context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error) {
-	dir, err := d.open(path.Dir(name), false)
+	dir, err := d.open(path.Dir(name))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -96,7 +106,7 @@ func (d directory) read(_ context.Context, name string, offset int64, fresh bool
 }
 
 func (d directory) write(ctx context.Context, w write) error {
-	parts, err := d.open(path.Dir(w.part), true)
+	parts, err := d.make(path.Dir(w.part), w.in)
 	if err != nil {
 		return err
 	}
@@ -106,7 +116,7 @@ func (d directory) write(ctx context.Context, w write) error {
 	if err := d.stage(ctx, w); err != nil {
 		return err
 	}
-	dir, err := d.open(path.Dir(w.name), true)
+	dir, err := d.make(path.Dir(w.name), w.in)
 	if err != nil {
 		return err
 	}
@@ -121,7 +131,7 @@ func (d directory) write(ctx context.Context, w write) error {
 }
 
 func (d directory) canMove(_ context.Context, folder string, _ []string) bool {
-	dir, err := d.open(folder, false)
+	dir, err := d.open(folder)
 	if err == nil {
 		dir.Close()
 	}
@@ -129,12 +139,12 @@ func (d directory) canMove(_ context.Context, folder string, _ []string) bool {
 }
 
 func (d directory) moveFolder(_ context.Context, from, to string) error {
-	parts, err := d.open(path.Dir(from), false)
+	parts, err := d.open(path.Dir(from))
 	if err != nil {
 		return err
 	}
 	defer parts.Close()
-	dir, err := d.open(path.Dir(to), false)
+	dir, err := d.open(path.Dir(to))
 	if err != nil {
 		return err
 	}
@@ -151,7 +161,7 @@ func (d directory) confirm(ctx context.Context, w write) error {
 }
 
 func (d directory) stage(ctx context.Context, w write) error {
-	parts, err := d.open(path.Dir(w.part), true)
+	parts, err := d.make(path.Dir(w.part), w.in)
 	if err != nil {
 		return err
 	}
@@ -185,7 +195,7 @@ func (d directory) flush(folders []string) error {
 	group.SetLimit(16)
 	for _, folder := range folders {
 		group.Go(func() error {
-			dir, err := d.open(folder, false)
+			dir, err := d.open(folder)
 			if err != nil {
 				return err
 			}
@@ -200,7 +210,7 @@ func (d directory) tidy(ctx context.Context, folder string) error {
 }
 
 func (d directory) removeAll(_ context.Context, name string) error {
-	dir, err := d.open(path.Dir(name), false)
+	dir, err := d.open(path.Dir(name))
 	if err != nil {
 		return err
 	}

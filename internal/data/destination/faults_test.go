@@ -168,3 +168,12 @@ func TestTheWaitForAChecksumCountsAsProgress(t *testing.T) {
 	}
 	check(t, f.Put(t.Context(), Small("a", make([]byte, 2*smallFile)), false))
 }
+
+func TestAFolderThatHasGoneIsNotMadeAgain(t *testing.T) {
+	top := t.TempDir()
+	f := folderAt(t, &api.Destination{Url: top}).Made()
+	err := f.PutAll(t.Context(), "0", []File{Small("0/a", nil)}, false, 1)
+	if left, _ := os.ReadDir(top); err == nil || len(left) > 0 {
+		t.Errorf("it has made %v, with %v", left, err)
+	}
+}

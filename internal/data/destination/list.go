@@ -20,7 +20,7 @@ func (f *Folder) Find(ctx context.Context, pick func(entry string) bool) (string
 		} else if f.moved(); !isFolder {
 			return name, nil
 		}
-		inner := &Folder{f.backend, f.path + "/" + name, f.moved}
+		inner := &Folder{f.backend, f.path + "/" + name, f.moved, false}
 		if found, err := inner.Find(ctx, func(string) bool { return true }); err != nil {
 			return "", err
 		} else if found != "" {
@@ -38,7 +38,7 @@ func entryName(name string, isFolder bool) string {
 }
 
 func (d directory) list(_ context.Context, folder string) (names []string, err error) {
-	dir, err := d.open(folder, false)
+	dir, err := d.open(folder)
 	if err != nil {
 		return nil, err
 	}
