@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -56,8 +58,19 @@ func TestNothingIsWrittenWhereADiskIsNotMounted(t *testing.T) {
 
 func TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart(t *testing.T) {
 	t.Parallel()
-	g, aside := newGrid(t, patient(Config{}), "s0", "s1", "s2"), waittest.QuietDir(t)
-	late := g.stores[:2]
+	g := newGrid(t, patient(Config{}), "s0", "s1", "s2")
+	g.mustRead(putWhileTwoFoldersAreLate(t, g))
+}
+
+func TestOutputsOutliveAllStoresFoldersComingLate(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, patient(Config{}), "s0", "s1")
+	n := len(g.holders(putWhileTwoFoldersAreLate(t, g)[0]))
+	bugtest.Shows(t, n == 0, "4061: both copies are hidden under mounts that the matchmakers have never seen", n)
+}
+
+func putWhileTwoFoldersAreLate(t *testing.T, g *grid) []*api.Stored {
+	late, aside := g.stores[:2], waittest.QuietDir(t)
 	for _, s := range late {
 		s.stop()
 		check(t, os.Rename(s.Dir, filepath.Join(aside, s.Name)))
@@ -72,7 +85,7 @@ func TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart(t *testing.T) {
 	for _, s := range late {
 		g.start(s)
 	}
-	g.mustRead(all)
+	return all
 }
 
 func TestAStoreThatFindsADiskEmptyCountsAsEmptied(t *testing.T) {
