@@ -57,6 +57,7 @@ type entry struct {
 	listed    []backend.Pilot // more than one if the back end ran it twice
 	connected bool
 	stuck     time.Time // since
+	lost      time.Time // since
 	charged   float64   // when it was last taken for ended
 }
 

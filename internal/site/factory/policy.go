@@ -239,7 +239,7 @@ func (p policy) problem() string {
 			return fmt.Sprintf("pilot %s cannot start: %s", e.listed[0].Name, e.listed[0].Stuck)
 		}
 	}
-	return p.stalled()
+	return cmp.Or(p.stalled(), p.fullOfLost())
 }
 
 // stalled covers every cause that no back end knows to be lasting: no pilot runs, and one has waited for long.
@@ -264,6 +264,7 @@ func (p *policy) decide(now time.Time, wanted int) int {
 	last := p.wanted
 	p.wanted = new(wanted)
 	p.abandon(now)
+	p.giveUpLost(now)
 	p.replaceStuck(now)
 	p.withdraw(now, wanted)
 	// The pilots that are here take a short burst of work before new ones could join, so demand must
