@@ -238,3 +238,30 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 	expect(login("eve.yaml", cilogon), "is in use")
 	expect(g.Run("admin", "token", "list"), "http://cilogon.org/serverA/users/12")
 }
+
+func TestALoginThatARestoreForgotEndsWhenAnotherAccountTakesItsName(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	var claims atomic.Pointer[map[string]any]
+	g.Write(g.Work, "grid.yaml", fmt.Appendf(nil, "%s\nlogin: {issuer: %q, client_id: tess, user_claim: preferred_username, allow_groups: ['*']}\n",
+		g.Run("admin", "layout"), startProvider(t, &claims)))
+	g.Run("admin", "apply", "grid.yaml")
+	login := func(subject string) {
+		g.Write(g.Work, subject, []byte(g.Run("admin", "config")))
+		claims.Store(&map[string]any{"sub": subject, "preferred_username": "carol"})
+		g.Run("login", "--config", subject)
+	}
+	g.Run("admin", "backup", "b")
+	login("first")
+	members := named(g, "matchmaker")
+	restoreWithNewAdmin(t, g, members)
+	startNodes(t, g, members...)
+	awaitHealthy(g)
+	g.Run("status", "--config", "first")
+	login("second")
+	g.Eventually("the first account is shut out", func() bool {
+		_, stderr, _ := g.Try("status", "--config", "first")
+		return strings.Contains(stderr, "revoked")
+	})
+	g.Run("status", "--config", "second")
+}

@@ -154,7 +154,7 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 	if err := s.orderLink(ctx, req); err != nil {
 		return nil, err
 	}
-	if err := s.endTenure(ctx, req); err != nil { // first, so that a link that is cut short can be repeated
+	if err := s.dispossess(ctx, req); err != nil { // first, so that a link that is cut short can be repeated
 		return nil, err
 	}
 	return req, s.logCredential(ctx, &Credential{Link: req})
@@ -162,10 +162,8 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 
 // claimName lets a person have a name that is theirs already, or that nobody has used. Tasks, outputs and
 // datasets belong to a name, and at many providers people choose their own. So one that is in use
-// but tied to nobody goes only to someone who has shown that it is theirs.
+// but tied to nobody goes only to someone who has shown that it is theirs. The caller holds s.changing.
 func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) error {
-	s.changing.Lock() // a ban finds the account's names, so it gains none meanwhile
-	defer s.changing.Unlock()
 	if err := s.log.Barrier(ctx); err != nil {
 		return unavailable(err)
 	}
@@ -197,6 +195,11 @@ func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) erro
 		return s.logCredential(ctx, &Credential{Link: holder})
 	case tied || used && !shown:
 		return errNameTaken
+	}
+	if !shown && s.machine.State().mayHaveLostLogins(s.log.Now()) {
+		if _, err := s.changeLocked(ctx, func(next *State) error { next.endTenure(p.Name); return nil }); err != nil {
+			return err
+		}
 	}
 	return s.logCredential(ctx, &Credential{Claim: p})
 }

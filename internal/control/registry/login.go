@@ -117,11 +117,8 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	if err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
 	}
-	issued, err := state.issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groupNames(config, paths), LifetimeS: LoginLife.Seconds()}, api.Claims_HOLDER_LOGIN)
-	if err == nil {
-		err = l.date(state, issued)
-	}
-	if err != nil {
+	groups := groupNames(config, paths)
+	if err := state.checkClaims(&api.Claims{Role: api.Role_ROLE_USER, Name: name, Groups: groups}); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the provider's claim %q: %w", config.UserClaim, err))
 	}
 	// Nobody chooses their own subject, or an address that they cannot read.
@@ -129,6 +126,8 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	if earlier, _ := state.Keyring().Signed(auth.Control, req.EarlierToken); earlier.GetRole() == api.Role_ROLE_USER && earlier.GetName() == name {
 		shown = shown || !state.Directory.Refuses(earlier)
 	}
+	l.changing.Lock() // a ban finds the account's names, so it gains none meanwhile, and no link takes this one before the token is made
+	defer l.changing.Unlock()
 	err = l.claimName(ctx, &api.Person{Name: name, Issuer: config.Issuer, Subject: token.Subject}, shown)
 	if errors.Is(err, errNameTaken) {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the name %s is in use on this grid, and not by your account %q; "+
@@ -138,7 +137,12 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	} else if err != nil {
 		return nil, err
 	}
-	return issued, nil
+	state = l.machine.State()
+	issued, err := state.issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groups, LifetimeS: LoginLife.Seconds()}, api.Claims_HOLDER_LOGIN)
+	if err != nil {
+		return nil, err
+	}
+	return issued, l.date(state, issued)
 }
 
 // lacksClaims reports whether an ID token leaves out any that a login reads. A provider may keep those for its UserInfo.

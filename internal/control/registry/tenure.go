@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
@@ -20,15 +21,23 @@ func (s *State) tenure(name string) (n uint32) {
 	return n
 }
 
-// endTenure revokes the logins under a link's name, if those are another account's. The caller holds s.changing.
-func (s *Service) endTenure(ctx context.Context, link *api.Person) error {
+// endTenure revokes all the logins that there have been under a name.
+func (s *State) endTenure(name string) { s.revoke(api.TenureID(name, s.tenure(name))) }
+
+// mayHaveLostLogins reports whether a login that a restore left out could still be valid. A restore's epoch is its time.
+func (s *State) mayHaveLostLogins(now time.Time) bool {
+	return s.Lost != nil && now.Sub(time.UnixMilli(int64(s.Lost.GetBeforeEpoch()))) < LoginLife
+}
+
+// dispossess revokes the logins under a link's name, if those are another account's. The caller holds s.changing.
+func (s *Service) dispossess(ctx context.Context, link *api.Person) error {
 	// The request has passed its fence, and in doing so has raised the epoch.
 	_, err := s.changeLocked(context.WithValue(ctx, fenceKey{}, nil), func(next *State) error {
 		return s.log.View(func(r pebble.Reader) error {
 			holder := new(api.Person)
 			tied, err := record.Get(r, personKeys().Text(link.GetName()), holder)
 			if tied && !sameAccount(holder, link) {
-				next.revoke(api.TenureID(link.GetName(), next.tenure(link.GetName())))
+				next.endTenure(link.GetName())
 			}
 			return err
 		})
