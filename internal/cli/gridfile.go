@@ -49,7 +49,7 @@ type originEntry struct {
 type groupEntry struct {
 	Name   string     `yaml:"name"`             // the group's name
 	Weight float64    `yaml:"weight,omitempty"` // its fair share, which is divided among its users that have work; any other user weighs 1
-	Quota  units.Size `yaml:"quota,omitempty"`  // the most that the users whose first group it is may store as outputs
+	Quota  units.Size `yaml:"quota,omitempty"`  // the most that the users whose first group it is may store as outputs, uploaded datasets and software
 }
 
 type destinationEntry struct {

@@ -146,6 +146,9 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 		if len(l.Names) > 0 {
 			a.Names, a.Variants = l.Names[from:to], l.Variants[from:to]
 		}
+		if err := svc.Front.Log.View(a.CheckRepeat); err != nil {
+			return nil, err
+		}
 		last := to == len(l.Files)
 		if last && !req.GetMore() {
 			a.Seal, a.Meta = l.Seal, req.GetMeta()

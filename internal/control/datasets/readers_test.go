@@ -1,12 +1,10 @@
 package datasets_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestNewFilesGoToNoGroupThatTheirAdderIsNotIn(t *testing.T) {
@@ -73,15 +71,4 @@ func TestADryRunCountsAColleaguesSteps(t *testing.T) {
 	if colleague := reuseFor("higgs"); colleague == reuseFor("top") {
 		t.Errorf("a colleague is told what a stranger is: %q", colleague)
 	}
-}
-
-func TestAFormerMemberPaysForNoUploadOfTheGroups(t *testing.T) {
-	t.Parallel()
-	g := start(t, func(*api.Settings) {})
-	g.as("erin", "higgs").Run("dataset", "upload", "calib", g.file("gain", "1"), "--group", "higgs")
-	former := g.as("erin", "exo")
-	former.refuses("belongs to the group higgs", "dataset", "rm", "calib")
-	rows := must(g.Admin.Outputs.Quota(g.Context(), &api.QuotaRequest{All: true}))(t).GetRows()
-	charged := slices.ContainsFunc(rows, func(r *api.QuotaRow) bool { return r.GetName() == "erin" && r.GetStoredBytes() > 0 })
-	bugtest.Shows(t, charged, "4163: an upload to a former group's dataset still counts against its uploader, who cannot remove it", rows)
 }

@@ -2,9 +2,11 @@ package datasets
 
 import (
 	"context"
+	"errors"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -40,6 +42,12 @@ func (svc *Service) listUpload(ctx context.Context, req *api.AddDatasetRequest, 
 	}
 	keep := uploadKeep(ctx, req)
 	l.Seal.Upload, l.Seal.Keeper = keep.GetObject(), keep.GetKeeper()
+	if err := svc.BillGroup(ctx, keep.GetObject()); err != nil {
+		if errors.Is(err, record.ErrTooEarly) { // or it would fill its user's quota for a day
+			svc.Front.Note(ctx, "free an upload", svc.Front.Abandon(ctx, keep))
+		}
+		return err
+	}
 	_, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Keep{Keep: keep}})
 	return err
 }

@@ -32,7 +32,7 @@ func (c *Command) past07() bool {
 		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return a.GetRemoved() > 0 || a.GetFound() > 0 }) ||
 		c.GetSubmit().GetInfo().GetCountsRanges() || c.GetSubmit().GetInfo().GetTakesRangeSeeds() ||
 		c.GetControl().GetWary() || c.GetSubmit().GetInfo().GetSparse() ||
-		c.GetVersion() == formatPast07
+		c.GetBill() != nil || c.GetVersion() == formatPast07
 }
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.

@@ -116,6 +116,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.ID, result.Err = s.reserve(kind.Reserve)
 	case *Command_Keep:
 		result.Err = s.keep(kind.Keep)
+	case *Command_Bill:
+		result.Err = books{s}.bill(kind.Bill)
 	case *Command_Abandon:
 		s.abandon(kind.Abandon)
 	case *Command_RemoveDataset:

@@ -3,6 +3,7 @@ package queue
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -84,6 +85,10 @@ func (s books) setQuotas(c *GroupQuotas) {
 			if p.GetStoredBytes() != 0 {
 				s.chargeGroup(s.groupOf(task), p.GetStoredBytes())
 			}
+			return true, nil
+		}))
+		s.Check(record.Each(s.Batch, uploadKey(0), uploadKey(math.MaxUint64), func(_ record.Key, r *Reservation) (bool, error) {
+			s.chargeGroup(r.GetGroup(), r.GetSize())
 			return true, nil
 		}))
 	}

@@ -147,7 +147,7 @@ func (s *step) forgetUnused(id uint64) {
 	s.Get(uploadKey(id), r)
 	s.Delete(uploadKey(id))
 	s.Delete(uploadTimer.key(r.GetMadeAge(), id))
-	s.charge(s.user(r.GetUser()), -r.GetSize())
+	books{s}.chargeUpload(r, -1)
 }
 
 // Spent is how far a history has got with the numbers that no clock bounds.

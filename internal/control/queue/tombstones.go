@@ -179,6 +179,6 @@ func (s *step) use(object string, delta int) {
 	if r.GetPackData() != 0 {
 		s.Delete(packKeys(r.GetUser()).U64(^id))
 	}
-	s.charge(s.user(r.GetUser()), -r.GetSize())
+	books{s}.chargeUpload(r, -1)
 	s.tombstone(object)
 }

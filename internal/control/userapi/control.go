@@ -37,6 +37,11 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	c.LeavesMark = action == queue.Control_ACTION_REMOVE
 	c.SettlesRules = action == queue.Control_ACTION_RELEASE
 	c.Wary = action == queue.Control_ACTION_RELEASE && svc.Known(queue.Mended)
+	if action == queue.Control_ACTION_RELEASE {
+		if err := svc.Datasets.Relieve(ctx, 0); err != nil {
+			return nil, err
+		}
+	}
 	if action == queue.Control_ACTION_PRIORITISE {
 		if len(req.GetJobs()) > 0 {
 			return nil, invalid("a priority is a whole task's")

@@ -121,6 +121,9 @@ func (svc *Service) AddSoftware(ctx context.Context, req *api.AddSoftwareRequest
 	if _, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (any, error) { return nil, checkPacks(ctx, r, tree, nil) }); err != nil {
 		return nil, err
 	}
+	if err := svc.Datasets.BillGroup(ctx, append(slices.Clone(tree.GetPacks()), tree.GetStored().GetObject())...); err != nil {
+		return nil, err
+	}
 	info.Owner, tree.Stored.Receipts = caller.GetName(), nil
 	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_AddSoftware{AddSoftware: &queue.AddSoftware{
 		Software: &queue.Software{Info: info, Tree: tree, Key: cmp.Or(req.GetKey(), rand.Text()), Readers: readers(ctx, info.GetPrivate())},

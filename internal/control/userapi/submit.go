@@ -36,6 +36,9 @@ func (svc *Service) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.
 			return nil, record.Refuse(record.ErrTooEarly, "%s cannot be uploaded, since %s", units.Size(req.GetSize()).Human(), room.Explain(stored))
 		}
 	}
+	if err := svc.Datasets.Relieve(ctx, req.GetSize()); err != nil {
+		return nil, err
+	}
 	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
 		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: svc.settings().GetOutputQuotaBytes(), Strict: true,
 	}}})
@@ -123,6 +126,9 @@ type room func(user string, jobs uint32, s *api.Settings) (all, perUser uint64, 
 func (svc *Service) submit(ctx context.Context, key string, digest []byte, room room, plan func(pebble.Reader, *draft) error) (queue.Result, error) {
 	if len(key) > frontend.MaxKey {
 		return queue.Result{}, invalid("a key may have at most %d bytes", frontend.MaxKey)
+	}
+	if err := svc.Datasets.Relieve(ctx, 0); err != nil {
+		return queue.Result{}, err
 	}
 	caller := auth.Caller(ctx)
 	t := &draft{
