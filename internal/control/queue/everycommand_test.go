@@ -94,6 +94,9 @@ func (w *world) commands(t *rapid.T) map[protoreflect.Name]func() proto.Message 
 		"drop_copies": func() proto.Message {
 			return &DropCopies{Store: "s", Objects: []string{sent().GetStored().GetObject()}}
 		},
+		"bill": func() proto.Message {
+			return &Bill{User: "ada", Objects: []string{sent().GetStored().GetObject()}, Group: "physics", GroupAlone: coin()}
+		},
 		"add_stock": func() proto.Message {
 			return &AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task(), Jobs: []uint32{0, 1, 2, 3}}}}
 		},

@@ -349,7 +349,9 @@ func (w *world) check(t *rapid.T) {
 		t.Fatalf("the disk has waiting %v, live %v and %d unended; the feed %v, %v and %d", waiting, live, unended, w.waiting, w.live, m.q.Unended())
 	}
 	m.check(record.Each(m.db, record.Key("qr"), record.Key("qs"), func(_ record.Key, r *Reservation) (bool, error) {
-		owed[r.GetUser()] += r.GetSize()
+		if !r.GetGroupAlone() {
+			owed[r.GetUser()] += r.GetSize()
+		}
 		return true, nil
 	}))
 	for _, name := range []string{"ada", "bob"} {
