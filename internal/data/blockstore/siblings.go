@@ -3,6 +3,7 @@ package blockstore
 import (
 	"crypto/sha256"
 	"runtime"
+	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -16,6 +17,55 @@ func (s *Store) Has(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.files[id] != nil
+}
+
+// ContentOf describes a file that s has.
+func (s *Store) ContentOf(id uint64) (_ content.File, has bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.files[id]; f != nil {
+		return f.File, true
+	}
+	return content.File{}, false
+}
+
+// Keeps reports whether blocks [from, end) of a file are held, and not asked for.
+func (s *Store) Keeps(id uint64, from, end int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.files[id]
+	return f != nil && end <= content.Blocks(f.Size) && s.holdsAll(f, from, end)
+}
+
+// Columns says how much of a file stays and which of its selections, unless none of it is stored. With forget it first ends those.
+func (s *Store) Columns(id uint64, forget bool) (_ *api.Sparse, byColumn bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.files[id]
+	if f == nil || f.stored == 0 {
+		return nil, false
+	}
+	_, staying := f.heldBlocks()
+	held := &api.Sparse{File: id, Bytes: staying * content.BlockSize}
+	if forget {
+		s.loseSelections(f)
+	} else if f.sparse != nil {
+		held.Selections = slices.Clone(f.sparse.selections)
+	}
+	return held, f.sparse != nil
+}
+
+// HasRoom reports whether a file of some size would fit beside what is pinned.
+func (s *Store) HasRoom(size int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	room := s.limit() - s.withheld() - s.used + s.leaving
+	for seg := range s.candidates(evictionOrder[:unpinnedRanks]) {
+		if room += seg.size(); payload(room) >= size {
+			break
+		}
+	}
+	return payload(room) >= size
 }
 
 // Files lists those that s has.
@@ -69,6 +119,18 @@ func (s *Store) CopyOf(h *Handle) *Handle {
 	c := s.File(h.file.id, content.File{Size: known.Size, Hash: sha256.Sum256(append([]byte("copy"), h.key[:]...))})
 	c.key = h.key
 	return c
+}
+
+// Passed says that the reader has gone through blocks [from, end), though other stores have served some of them.
+func (h *Handle) Passed(from, end int64) {
+	s := h.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range h.file.segments[from/s.segmentBlocks : end/s.segmentBlocks] {
+		if seg != nil {
+			seg.served = true
+		}
+	}
 }
 
 // Replaced reports whether the file has been dropped since it was opened.

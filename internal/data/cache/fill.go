@@ -81,7 +81,6 @@ func (c *Cache) stride(file *disks.File, entry *api.File, windows int64) (s stri
 // starting one if there is none. It returns nil if all are held. The caller will want no block from until on.
 func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
 	entry := in.GetFile()
-	id := fileOn{file.Store(), entry.GetId()}
 	urgent := need >= blockstore.Early
 	if file.Intend(end); urgent {
 		file.Intend(until)
@@ -98,6 +97,7 @@ func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, n
 	if count == 0 {
 		return nil, nil
 	}
+	id := fileOn{file.Store(first), entry.GetId()}
 	end = min(first+count, (first+stride.length+content.WideBlocks-1)&^(content.WideBlocks-1))
 	for _, r := range c.runs[id] {
 		if r.first <= first && first < r.end {
@@ -125,7 +125,7 @@ func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, n
 		})
 	}
 	if owned {
-		file.Store().Expect(min(stride.soon, until-end) * content.BlockSize)
+		id.disk.Expect(min(stride.soon, until-end) * content.BlockSize)
 	}
 	w, err := file.Place(first, end-first, need)
 	if err != nil {

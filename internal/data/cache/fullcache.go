@@ -87,7 +87,7 @@ func (r *reading) awaitRoom(ctx context.Context, refusal error) error {
 	}
 	short, cancel := context.WithTimeout(ctx, c.longestPause())
 	defer cancel()
-	r.file.Store().AwaitAnswer(short)
+	r.file.AwaitAnswer(short)
 	return ctx.Err()
 }
 

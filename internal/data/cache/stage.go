@@ -242,7 +242,7 @@ func (p *stagingPass) fetch(ctx context.Context, blocks iter.Seq2[int64, int64])
 		for from < end {
 			r, err := c.claim(p.file, &api.Input{File: entry}, from, end, math.MaxInt64, blockstore.Patient, p.order.tries.failures) // more orders will follow
 			if errors.Is(err, blockstore.ErrEvicting) && ctx.Err() == nil {
-				p.file.Store().AwaitAnswer(ctx)
+				p.file.AwaitAnswer(ctx)
 				continue
 			} else if err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
@@ -28,12 +29,18 @@ var (
 	ErrRefusing = fmt.Errorf("%w any more", ErrDisk)
 )
 
-// A File is a blockstore.Handle on the file's disk, which takes turns there and reads from flash where it can.
+// A File is like a blockstore.Handle on the file's disk, and takes turns there and reads from flash where it can.
 // It may be used by one goroutine at a time.
 type File struct {
-	*blockstore.Handle
-	id          uint64
-	home, flash place // flash has no disk if none is in use, and no handle if the file's hash was not known
+	id       uint64
+	stripes  []place            // one, unless it is spread
+	flash    place              // it has no disk if none is in use, and no handle if the file's hash was not known
+	keyed    *blockstore.Handle // under whose key it is read
+	intended int64
+
+	// If it is spread:
+	size  int64
+	disks []*disk // of the stripes
 }
 
 // A place is where a file or its copy is open.
@@ -46,25 +53,43 @@ type place struct {
 
 // File is blockstore.Store.File.
 func (s *Set) File(id uint64, want content.File) *File {
-	return s.open(id, func(d *disk) *blockstore.Handle { return d.File(id, want) })
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.spreads(want.Size) {
+		return s.openSpread(id, want)
+	}
+	if len(s.disks.inUse) > 1 {
+		turn := &s.placing[id%uint64(len(s.placing))]
+		turn.Lock()
+		defer turn.Unlock()
+	}
+	d := s.disks.home(id, want.Size)
+	return s.opened(id, d, d.File(id, want))
 }
 
 // Held is blockstore.Store.Held.
 func (s *Set) Held(id uint64, want content.File) *File {
-	return s.open(id, func(d *disk) *blockstore.Handle { return d.Held(id, want) })
+	return s.stored(id, func(d *disk) *blockstore.Handle { return d.Held(id, want) })
 }
 
-func (s *Set) open(id uint64, open func(*disk) *blockstore.Handle) *File {
+func (s *Set) stored(id uint64, open func(*disk) *blockstore.Handle) *File {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	d := s.disks.home(id)
-	h := open(d)
-	if h == nil {
-		return nil
+	for _, d := range s.disks.inUse {
+		if h := open(d); h != nil && s.spreads(h.Content().Size) {
+			defer h.Close()
+			return s.openSpread(id, h.Content())
+		} else if h != nil {
+			return s.opened(id, d, h)
+		}
 	}
+	return nil
+}
+
+func (s *Set) opened(id uint64, d *disk, h *blockstore.Handle) *File {
 	s.files.Add(1)
-	f := &File{Handle: h, id: id, home: place{disk: d, usable: d.whileUsable(), handle: h}}
-	if d := s.flash.home(id); d != nil {
+	f := &File{id: id, keyed: h, stripes: []place{{disk: d, usable: d.whileUsable(), handle: h}}}
+	if d := s.flash.home(id, 0); d != nil {
 		f.flash = place{disk: d, usable: d.whileUsable(), handle: d.CopyOf(h)}
 	}
 	return f
@@ -72,26 +97,47 @@ func (s *Set) open(id uint64, open func(*disk) *blockstore.Handle) *File {
 
 // Close releases the file.
 func (f *File) Close() {
-	f.home.disk.set.files.Add(-1)
-	if f.Handle.Close(); f.flash.handle != nil {
+	f.stripes[0].disk.set.files.Add(-1)
+	for _, p := range f.stripes {
+		p.handle.Close()
+	}
+	if f.flash.handle != nil {
 		f.flash.handle.Close()
 	}
 }
 
-// Store is that of the file's disk.
-func (f *File) Store() *blockstore.Store { return f.home.disk.Store }
+// Key opens the records that Read has given.
+func (f *File) Key() sealed.Key { return f.keyed.Key() }
+
+// Store is that of the disk on which a block lies.
+func (f *File) Store(block int64) *blockstore.Store {
+	p, _ := f.at(block, block)
+	return p.disk.Store
+}
+
+// AwaitAnswer is blockstore.Store.AwaitAnswer.
+func (f *File) AwaitAnswer(ctx context.Context) {
+	if i := slices.IndexFunc(f.stripes, func(p place) bool { return p.disk.Silence() > 0 }); i >= 0 {
+		f.stripes[i].disk.AwaitAnswer(ctx)
+	}
+}
 
 // DiskSize is the most that its disk may hold.
-func (f *File) DiskSize() int64 { return f.home.disk.Size }
+func (f *File) DiskSize() int64 { return f.stripes[0].disk.Size }
 
 // Watch calls giveUp with the reason if a disk that f uses is set aside, since a call to it may never return. The file must then be opened anew.
 func (f *File) Watch(giveUp context.CancelCauseFunc) (stop func()) {
-	home := f.home.watch(giveUp)
-	if f.flash.handle == nil {
-		return func() { home() }
+	var stops []func() bool
+	for _, p := range append(slices.Clip(f.stripes), f.flash) {
+		if p.handle != nil {
+			stops = append(stops, p.watch(giveUp))
+		}
 	}
-	flash := f.flash.watch(giveUp)
-	return func() { home(); flash() }
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
 }
 
 func (p *place) watch(giveUp context.CancelCauseFunc) (stop func() bool) {
@@ -102,7 +148,10 @@ func (p *place) watch(giveUp context.CancelCauseFunc) (stop func() bool) {
 // Read calls use with the records of the next few blocks of [first, end), if first is held, and returns where they end.
 // It calls waiting if it has to wait for long, and gives up when that context ends.
 func (f *File) Read(waiting func() context.Context, first, end int64, use func(sealed.Records) error) (next int64, err error) {
-	if p := &f.flash; p.handle != nil && p.usable.Err() == nil && !f.Replaced() {
+	if f.disks != nil {
+		return f.readSpread(waiting, first, end, use)
+	}
+	if p := &f.flash; p.handle != nil && p.usable.Err() == nil && !f.keyed.Replaced() {
 		if lacks, _ := p.handle.Missing(first, first+1); lacks > first {
 			counted := func(r sealed.Records) error {
 				p.disk.set.flashBytes.Add(content.Bytes(f.Content().Size, r.First, r.End))
@@ -113,7 +162,7 @@ func (f *File) Read(waiting func() context.Context, first, end int64, use func(s
 			}
 		}
 	}
-	return f.home.read(waiting, first, end, use)
+	return f.stripes[0].read(waiting, first, end, use)
 }
 
 func take(turns diskturns.Turns, waiting func() context.Context) error {
@@ -182,9 +231,14 @@ type Writer struct {
 	at place
 }
 
+// Intend is blockstore.Handle.Intend.
+func (f *File) Intend(end int64) { f.intended = end }
+
 // Place is blockstore.Handle.Place.
 func (f *File) Place(first, count int64, need blockstore.Need) (*Writer, error) {
-	return f.home.place(f.id, first, count, need)
+	p, until := f.at(first, f.intended)
+	p.handle.Intend(until)
+	return p.place(f.id, first, count, need)
 }
 
 func (p *place) place(id uint64, first, count int64, need blockstore.Need) (*Writer, error) {

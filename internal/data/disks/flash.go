@@ -79,7 +79,7 @@ func (d *disk) promoteFirst(ctx context.Context, queue *[]promotion, need blocks
 	d.queueing.Unlock()
 	var err error
 	if rank := d.RankOf(p.id); rank == api.Rank_RANK_PINNED || rank == api.Rank_RANK_NEEDED_SOON && !p.pinned {
-		if f := d.set.open(p.id, func(home *disk) *blockstore.Handle { return home.Stored(p.id) }); f != nil {
+		if f := d.set.stored(p.id, func(home *disk) *blockstore.Handle { return home.Stored(p.id) }); f != nil {
 			err = f.copyToFlash(ctx, need)
 			f.Close()
 		}
@@ -122,7 +122,7 @@ func (f *File) copyRun(ctx context.Context, at, end int64, need blockstore.Need)
 	defer w.Writer.Close()
 	known := f.Content()
 	write := func(r sealed.Records) error {
-		defer f.home.disk.set.copiedBytes.Add(content.Bytes(known.Size, r.First, r.End))
+		defer f.flash.disk.set.copiedBytes.Add(content.Bytes(known.Size, r.First, r.End))
 		return w.onDisk(func() error { return w.Write(r) })
 	}
 	narrowed := func(r sealed.Records) error {
@@ -137,7 +137,7 @@ func (f *File) copyRun(ctx context.Context, at, end int64, need blockstore.Need)
 	err = w.Prepare()
 	for before := int64(-1); err == nil && at > before && at < end; {
 		before = at
-		at, err = f.home.read(func() context.Context { return ctx }, at, end, narrowed)
+		at, err = f.stripes[0].read(func() context.Context { return ctx }, at, end, narrowed)
 	}
 	return err
 }

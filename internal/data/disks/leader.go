@@ -87,16 +87,17 @@ func (s *Set) Retell() {
 func (s *Set) Changes(req *api.TellRequest, limit int) (more bool) {
 	clear(s.asked)
 	t := tier{inUse: s.inUse()}
+	if len(t.inUse) > 1 {
+		defer s.joinChanges(t.inUse, req, len(req.GetFiles()))
+	}
 	for _, d := range t.inUse {
 		files, evicting := len(req.GetFiles()), len(req.GetEvicting())
 		more = d.Changes(req, limit/len(t.inUse)+1) || more
-		for _, id := range req.GetEvicting()[evicting:] {
-			s.asked[id] = d
-		}
+		s.asked[d] = slices.Sorted(slices.Values(req.GetEvicting()[evicting:]))
 		for i := files; i < len(req.GetFiles()); i++ {
 			if req.GetParts()[i] != 0 {
 				continue
-			} else if holder := t.holder(req.GetFiles()[i]); holder != nil && holder != d { // it has left one disk, and come to another
+			} else if holder := t.holder(req.GetFiles()[i]); holder != nil && holder != d && s.spreadSize(t.inUse, req.GetFiles()[i]) == 0 { // it has left one disk, and come to another
 				defer holder.RetellFile(req.GetFiles()[i])
 			}
 		}
@@ -107,6 +108,9 @@ func (s *Set) Changes(req *api.TellRequest, limit int) (more bool) {
 // Settle takes the leader's answer to the last Changes.
 func (s *Set) Settle(retained []uint64) {
 	for _, d := range s.inUse() {
-		d.Settle(slices.DeleteFunc(slices.Clone(retained), func(id uint64) bool { return s.asked[id] != d }))
+		d.Settle(slices.DeleteFunc(slices.Clone(retained), func(id uint64) bool {
+			_, asked := slices.BinarySearch(s.asked[d], id)
+			return !asked
+		}))
 	}
 }

@@ -1,6 +1,6 @@
 // Package disks joins the disks of one cache.
 //
-// Each disk is a blockstore.Store of its own, and each file lies on one of them. A disk that fails, hangs or
+// Each disk is a blockstore.Store of its own, and each file that fits lies on one of them. A disk that fails, hangs or
 // crawls is set aside, and its files are fetched again onto the others. Flash holds only further copies.
 package disks
 
@@ -54,9 +54,11 @@ type Set struct {
 	files                   atomic.Int64 // that are open
 	// regrouped says that the disks in use are not those whose files the leader was told of.
 	regrouped atomic.Bool
-	asked     map[uint64]*disk // whose eviction the last Changes asked for
+	asked     map[*disk][]uint64 // the files whose eviction the last Changes asked for, in order
 
-	// mu is held to open a file, and alone to change the disks in use. So no file is on two of those.
+	// One of placing is held to open a file, since the choice of its disk changes with their room.
+	placing [64]sync.Mutex
+	// mu is held to open a file, and alone to change the disks in use. So only a spread file is on two of those.
 	mu       sync.RWMutex
 	patience time.Duration // by Consult
 }
@@ -77,8 +79,8 @@ func (t *tier) holder(id uint64) *disk {
 	return nil
 }
 
-// home returns the disk that has a file or is to get it, unless none is in use.
-func (t *tier) home(id uint64) *disk {
+// home returns the disk that has a file or is to get it, unless none is in use. It passes over those that are too full of pins for so many bytes.
+func (t *tier) home(id uint64, size int64) *disk {
 	switch len(t.inUse) {
 	case 0:
 		return nil
@@ -88,12 +90,13 @@ func (t *tier) home(id uint64) *disk {
 	if d := t.holder(id); d != nil {
 		return d
 	}
-	return content.Rendezvous(id, t.inUse, func(d *disk) (string, int64) { return d.Dir, d.Size })[0]
+	order := content.Rendezvous(id, t.inUse, weigh)
+	return order[max(slices.IndexFunc(order, func(d *disk) bool { return size == 0 || d.HasRoom(size) }), 0)]
 }
 
 // Open loads the disks side by side. One that is slow to load joins later, and one that cannot be loaded is left out, unless all are.
 func Open(cfg Config) (*Set, error) {
-	s := &Set{cfg: cfg, changed: make(chan struct{}, 1), asked: map[uint64]*disk{}}
+	s := &Set{cfg: cfg, changed: make(chan struct{}, 1), asked: map[*disk][]uint64{}}
 	s.paces = liveness.NewJudge(func() outlier.Rule { return liveness.MoveRule(cfg.Lease()) })
 	var machine unix.Sysinfo_t
 	if err := unix.Sysinfo(&machine); err != nil {
@@ -170,7 +173,7 @@ func (s *Set) regroup() {
 func (t *tier) admit(d *disk) {
 	if len(t.inUse) > 0 {
 		for _, id := range d.Files() {
-			if t.holder(id) != nil {
+			if t.holder(id) != nil && d.set.spreadSize(t.inUse, id) == 0 {
 				d.Cede(id)
 			}
 		}
