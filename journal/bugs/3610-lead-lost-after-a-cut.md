@@ -8,8 +8,9 @@
 
 **Fix.** Whenever a pilot or relay tells of an attempt that is over, the leader compares it with the live one, by steps first. If it has saved over a lease more, the live one is stopped, and the job is steered to that region.
 A job that resumes also reads the last save of any attempt that was lost in another region, whatever was told of it. Within a step, saves are compared by the processor time that they hold.
+A first version missed a job that had given up waiting for a save that was known, which `long-cuts` 6002 showed. Such a job is now stopped when one of those caches is back. The saves of jobs that relays started now get spare copies on the stores too.
 
-**Test.** `TestAnAttemptGivesWayToTheOneThatItReplacedIfThatRanOnFarAhead`, `TestAnAttemptThatRanOnCountsByWhatItSaved`, `TestAnAttemptThatWasLostInAnotherRegionMayHaveRunOn`, `TestASaveAddsUpItsProcessorTimeUnlessSomeIsUnknown`.
+**Test.** `TestAnAttemptThatGaveUpOnItsSaveIsStoppedWhenTheCachesAreBack`, `TestAHandoutsSavesAreCopiedOutOfTheirRegion`, `TestAnAttemptGivesWayToTheOneThatItReplacedIfThatRanOnFarAhead`, `TestAnAttemptThatRanOnCountsByWhatItSaved`, `TestAnAttemptThatWasLostInAnotherRegionMayHaveRunOn`, `TestASaveAddsUpItsProcessorTimeUnlessSomeIsUnknown`.
 
 **Cost.** One more restart for such a job, at most three times. A job that has left a dead region asks its caches again at each resume, which takes up to 6 s. A save's note has one more field, which 0.7.0 ignores.
 

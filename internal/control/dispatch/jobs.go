@@ -141,6 +141,7 @@ func (a *attempt) wholeJob() schedule.JobID { return schedule.JobID{Task: a.id.T
 func (r *reconciler) untrack(a *attempt) {
 	delete(r.attempts, a.id)
 	delete(r.oversized, a)
+	delete(r.hidden, a)
 	if a.rival != nil {
 		a.rival.rival, a.rival = nil, nil
 	}

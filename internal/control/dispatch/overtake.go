@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/tess/api"
@@ -30,7 +31,7 @@ func (r *reconciler) overtake(incarnation uint64, id *api.AttemptID, got *api.Us
 	if at < 0 || runs[at].Live() || r.dir.Refuses(&api.Claims{Id: runs[at].GetToken()}) {
 		return
 	}
-	news := runs[at].LeftNothing() || got.GetSavedS() > runs[at].GetAttempt().GetUsage().GetSavedS()
+	news := runs[at].LeftNothing() || runs[at].GetAttempt().GetOutcome() == api.Outcome_OUTCOME_LOST || got.GetSavedS() > runs[at].GetAttempt().GetUsage().GetSavedS()
 	beaten := slices.ContainsFunc(runs[at:], func(run *queue.Run) bool { return run.Racer() && run.GetAttempt().GetUsage().GetSaves() > 0 })
 	if !news || beaten || runs[at].Racer() || len(slices.DeleteFunc(slices.Clone(runs), func(run *queue.Run) bool { return !overtaken(run) })) >= mostOvertaken {
 		return
@@ -42,6 +43,50 @@ func (r *reconciler) overtake(incarnation uint64, id *api.AttemptID, got *api.Us
 			r.stopOvertaken(a)
 		case got.GetSavedS() > a.ledBy.GetSavedS():
 			a.ledBy = got
+			r.judgeLead(a)
+		}
+	}
+}
+
+// hearLoading takes a pilot's word on whether a is loading its save. One that has waited for that may have given up on caches that are away.
+func (r *reconciler) hearLoading(a *attempt, loads bool) {
+	ended := a.loadsSave && !loads
+	if a.loadsSave = loads; !ended {
+		return
+	}
+	if j := r.job(a.id.JobID); j != nil {
+		for _, run := range slices.Backward(j.Piece(a.id.Piece, allSteps).Earlier) {
+			if told := run.GetAttempt(); told.GetUsage().GetSaves() > 0 {
+				if away := r.cachesAway(told.GetRegion()); away > 0 && a.usage.GetSavedS() < told.GetUsage().GetSavedS() {
+					r.hidden[a] = hiddenSave{told, away}
+				}
+				return
+			}
+		}
+	}
+}
+
+// A hiddenSave is the last attempt that told of one, and how many of its region's caches were away when another loaded.
+type hiddenSave struct {
+	*api.Attempt
+	away int
+}
+
+func (r *reconciler) cachesAway(region string) (away int) {
+	for _, n := range r.dir.Servers(api.Role_ROLE_CACHE, region) {
+		if c := r.caches.byName[n.GetName()]; c == nil || c.down {
+			away++
+		}
+	}
+	return away
+}
+
+// sweepHidden compares those attempts with the saves that they did without, once a cache is back.
+func (r *reconciler) sweepHidden() {
+	for a, told := range r.hidden {
+		if r.cachesAway(told.GetRegion()) < told.away {
+			delete(r.hidden, a)
+			a.ledBy = cmp.Or(a.ledBy, told.GetUsage())
 			r.judgeLead(a)
 		}
 	}

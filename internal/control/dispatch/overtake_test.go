@@ -35,3 +35,23 @@ func TestAnAttemptGivesWayToTheOneThatItReplacedIfThatRanOnFarAhead(t *testing.T
 		})
 	}
 }
+
+func TestAnAttemptThatGaveUpOnItsSaveIsStoppedWhenTheCachesAreBack(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 8})
+	cache, task, p := g.cache(), g.submit(1), g.pilot("p")
+	saved := &api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: &api.Usage{Saves: 9, SavedS: 7200}}
+	second := p.until("it is bound again", &api.SyncRequest{Reports: []*api.Report{saved}}, func(r *api.SyncResponse) bool { return len(r.GetBindings()) > 0 }).GetBindings()[0]
+	req := &api.SyncRequest{Reports: []*api.Report{saved}} // which has each request answered
+	for _, held := range []*api.Held{{Id: second.GetId(), LoadsSave: true}, {Id: second.GetId(), Usage: &api.Usage{SavedS: 1}}} {
+		req.Held = []*api.Held{held}
+		asked := p.seq
+		p.until("it is heard of", req, func(r *api.SyncResponse) bool { return r.GetSeq() > asked })
+	}
+	if !g.job(task).Earlier[1].Live() {
+		t.Fatal("it was stopped while the cache was away")
+	}
+	p.until("it is stopped", req, func(*api.SyncResponse) bool {
+		must(cache.Tell(t.Context(), &api.TellRequest{Incarnation: 1, Seq: 1, Reset_: true}))
+		return g.job(task).Earlier[1].GetAttempt().GetCause() == api.Cause_CAUSE_OUTRUN
+	})
+}

@@ -294,7 +294,7 @@ func (r *reconciler) hearHeld(a *attempt, h *api.Held) {
 	}
 	was := a.usage
 	a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
-	a.loadsSave = h.GetLoadsSave()
+	r.hearLoading(a, h.GetLoadsSave())
 	defer r.judgeLead(a)
 	r.hearUnsaved(a, was)
 	r.sched.Observe(a.id, usage(a.usage))

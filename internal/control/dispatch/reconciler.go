@@ -37,6 +37,7 @@ type reconciler struct {
 	tracked   atomic.Int64                // how many those were after the last turn
 	orphans   map[schedule.JobID]*attempt // live in the log, but offered to other pilots
 	oversized map[*attempt]bool           // those whose outputs fitted no stores when last heard of
+	hidden    map[*attempt]hiddenSave     // that may have started without an earlier attempt's save
 	unsaved   unsavedAttempts
 	pilots    map[uint64]*pilot        // by incarnation
 	due       [answerable + 1][]*pilot // to be reconciled, by urgency
@@ -71,7 +72,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	g.graceUntil = g.lease() + dial.MatchmakerSilence.Seconds()
 	r := &reconciler{
 		generation: g, health: health.New(cfg.Node.Log), attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
-		oversized: map[*attempt]bool{}, unsaved: unsavedAttempts{byTask: map[uint64]map[*attempt]uint32{}},
+		hidden: map[*attempt]hiddenSave{}, oversized: map[*attempt]bool{}, unsaved: unsavedAttempts{byTask: map[uint64]map[*attempt]uint32{}},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, contact: map[string]*contact{},
 	}
 	r.sites = &sites{generation: g, reenrol: r.reenrol, byName: map[string]*site{}}
@@ -228,6 +229,7 @@ func (r *reconciler) sweep() {
 	r.sweepRelays()
 	returns{r}.sweep()
 	r.caches.sweep()
+	r.sweepHidden()
 	r.backlog.sweep()
 	r.backlog.inquire()
 	nodes := r.Nodes()

@@ -9,6 +9,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // saveNoted saves a state that is its own note.
@@ -89,4 +90,16 @@ func TestAnAttemptThatRanOnCountsByWhatItSaved(t *testing.T) {
 		r.saveNoted(attempt(0, first+1), notes[1])
 		r.expectNote([]string{ran(100), sound}[i/2], &api.Resume{Attempt: first + 1, Serial: 1, SavedS: 10, Caches: r.all()}, &api.Resume{Attempt: first, RanOn: true})
 	}
+}
+
+func TestAHandoutsSavesAreCopiedOutOfTheirRegion(t *testing.T) {
+	t.Parallel()
+	r, id := newRegion(t, 1), api.NewHandout(attempt(0, 1), 1)
+	r.startStore("store", 1000*limit)
+	next, noCaches := attempt(0, 9), []*api.Resume{{Attempt: id.GetAttempt(), Handout: id.GetHandout()}}
+	waittest.Until(t, "the store has it", func() bool {
+		r.saveNoted(id, ran(10))
+		_, err := r.client.Load(t.Context(), r.capability(next), next, noCaches, t.TempDir())
+		return err == nil
+	})
 }

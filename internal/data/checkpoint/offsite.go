@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 
 	// The body of a request to batchPath is a run of saves, each a label and then the parcel.
 	batchPath = "/v2/checkpoint-copies"
+	// In one to handoutsPath, the handout comes before each label.
+	handoutsPath = "/v2/handout-copies"
 )
 
 // label goes before a save in a batch, in big-endian order.
@@ -93,7 +96,11 @@ func (c *uploader) takeTurn(ctx context.Context, client *liveness.Client, turn t
 	}
 	patience := liveness.Patience(d.Lease())
 	to := client.Prefer(stores, patience)[0].GetAddress()
-	if err := c.send(ctx, client, to, due, patience); err != nil {
+	if handouts := slices.DeleteFunc(slices.Clone(due), func(s saved) bool { return s.handout == 0 }); len(handouts) > 0 {
+		_ = c.send(ctx, client, to, handoutsPath, handouts, patience) // a store of release 0.7 refuses them. Each job's next save is tried again.
+	}
+	due = slices.DeleteFunc(due, func(s saved) bool { return s.handout != 0 })
+	if err := c.send(ctx, client, to, batchPath, due, patience); err != nil {
 		client.Avoid(to, d.Lease())
 		for _, s := range due {
 			c.note(s.job)
@@ -123,7 +130,7 @@ func (c *uploader) due(allowance float64) (due []saved) {
 	return due
 }
 
-func (c *uploader) send(ctx context.Context, client *liveness.Client, address string, saves []saved, patience time.Duration) error {
+func (c *uploader) send(ctx context.Context, client *liveness.Client, address, path string, saves []saved, patience time.Duration) error {
 	var parts []io.Reader
 	var size int64
 	for _, s := range saves {
@@ -135,10 +142,14 @@ func (c *uploader) send(ctx context.Context, client *liveness.Client, address st
 		if info, err := f.Stat(); err != nil || info.Size() != s.size {
 			continue // it is damaged, and would leave the batch short
 		}
-		head, _ := binary.Append(nil, binary.BigEndian, label{s.task, s.job.job, s.piece, s.Attempt, s.Serial, s.Hash, s.size}) // cannot fail
+		var head []byte
+		if path == handoutsPath {
+			head = binary.BigEndian.AppendUint64(nil, s.handout)
+		}
+		head, _ = binary.Append(head, binary.BigEndian, label{s.task, s.job.job, s.piece, s.Attempt, s.Serial, s.Hash, s.size}) // cannot fail
 		parts, size = append(parts, bytes.NewReader(head), f), size+int64(len(head))+s.size
 	}
-	_, err := client.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: address, Path: batchPath,
+	_, err := client.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: address, Path: path,
 		Token: c.node.Token(auth.Data), Body: io.NopCloser(io.MultiReader(parts...)), Size: size}, patience)
 	return err
 }

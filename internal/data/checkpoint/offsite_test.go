@@ -92,7 +92,7 @@ func TestADamagedSaveSpoilsNoOtherOfItsBatch(t *testing.T) {
 	parceltest.Flip(t, c.saveDir.home.dir, state(attempt(0, 1), 1)["state"])
 	parceltest.Flip(t, c.saveDir.home.dir, state(attempt(1, 1), 1).Parcel(t).Head())
 	r.check(os.Truncate(c.saveDir.home.path(batch[2].job, batch[2].Version), 1000))
-	r.check(c.send(t.Context(), r.client.stores, store.Address, batch, time.Minute))
+	r.check(c.send(t.Context(), r.client.stores, store.Address, batchPath, batch, time.Minute))
 	for n := range uint32(4) {
 		if id := attempt(n, 1); store.has(id, 1, state(id, 1).Parcel(t)) != (n == 3) {
 			t.Errorf("job %d's copy: kept is %v", n, n != 3)

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -50,7 +51,9 @@ func NewOffsiteServer(n *node.Node, dir string, space Space) *OffsiteServer {
 	s := &OffsiteServer{copies: newSaveDir(dir, (used+free)/100, space)}
 	s.service = newService(n, api.Role_ROLE_STORE, dir+"-kept", (used+free)/10, space, s.copies)
 	s.saveDir.spare = space.spare
-	n.Handle("POST "+batchPath, http.HandlerFunc(s.receive), auth.Data, api.Role_ROLE_CACHE)
+	for _, path := range []string{batchPath, handoutsPath} {
+		n.Handle("POST "+path, http.HandlerFunc(s.receive), auth.Data, api.Role_ROLE_CACHE)
+	}
 	return s
 }
 
@@ -66,7 +69,7 @@ func (s *OffsiteServer) Run(ctx context.Context) error {
 func (s *OffsiteServer) receive(w http.ResponseWriter, r *http.Request) {
 	<-s.opened
 	heart := liveness.Beat(w, liveness.Patience(s.node.Directory().Lease()))
-	err := s.keepBatch(bufio.NewReader(heart.Watch(r.Body)))
+	err := s.keepBatch(bufio.NewReader(heart.Watch(r.Body)), r.URL.Path == handoutsPath)
 	heart.Stop()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -74,10 +77,15 @@ func (s *OffsiteServer) receive(w http.ResponseWriter, r *http.Request) {
 }
 
 // keepBatch passes over a save that is damaged or too large, which sending again would not change.
-func (s *OffsiteServer) keepBatch(batch io.Reader) error {
+func (s *OffsiteServer) keepBatch(batch io.Reader, ofHandouts bool) error {
 	for {
 		var l label
-		if err := binary.Read(batch, binary.BigEndian, &l); errors.Is(err, io.EOF) {
+		var handout uint64
+		var err error
+		if ofHandouts {
+			err = binary.Read(batch, binary.BigEndian, &handout)
+		}
+		if err = cmp.Or(err, binary.Read(batch, binary.BigEndian, &l)); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -85,7 +93,7 @@ func (s *OffsiteServer) keepBatch(batch io.Reader) error {
 		body := io.LimitReader(batch, l.Size)
 		m, err := parcel.ReadManifest(body, l.Hash)
 		if err == nil {
-			err = s.copies.put(job{task: l.Task, job: l.Job, piece: l.Piece}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
+			err = s.copies.put(job{task: l.Task, job: l.Job, piece: l.Piece, handout: handout}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
 		}
 		if err != nil && !errors.Is(err, parcel.ErrCorrupt) && !errors.Is(err, errPastLimit) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return err

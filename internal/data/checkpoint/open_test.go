@@ -22,14 +22,3 @@ func TestADrainLeavesTwoCopiesOfASaveThatOnlyOneStoreCanTake(t *testing.T) {
 	r.awaitUnhanded(only, 0)
 	bugtest.Shows(t, small.saveDir.unhanded() == 0, "1543: the drain ends with one copy", small.saveDir.heldJobs())
 }
-
-func TestAHandoutsSavesAreCopiedOutOfTheirRegion(t *testing.T) {
-	t.Parallel()
-	r := newRegion(t, 0)
-	n := r.Join(&api.Node{Name: "idle", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 4 * limit}, "")
-	s, err := NewServer(n, n.Dir+"/checkpoints", limit, &testCache{})
-	r.check(err)
-	r.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
-	s.offsite(jobOf(api.NewHandout(attempt(0, 1), 1)))
-	bugtest.Shows(t, len(s.uploader.earned) == 0, "3610: they never leave it, so the job starts elsewhere without them", s.uploader.earned)
-}

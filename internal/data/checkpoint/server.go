@@ -145,11 +145,7 @@ func NewServer(n *node.Node, dir string, limit int64, room Room, others ...Disk)
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
 	s.uploader = &uploader{node: n, saveDir: s.saveDir, earned: map[job]float64{}}
-	s.offsite = func(j job) {
-		if j.handout == 0 { // a label has no room for one
-			s.uploader.note(j)
-		}
-	}
+	s.offsite = s.uploader.note
 	return s, nil
 }
 
