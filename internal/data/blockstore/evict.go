@@ -201,14 +201,16 @@ func (p placing) spares(seg *segment) bool {
 // evictionOrder begins with so many ranks that are no pins.
 const unpinnedRanks = 5
 
-var evictionOrder = [...]api.Rank{
-	api.Rank_RANK_SCANNED_ONCE, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_ORDINARY,
-	api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON, heldOverRank, api.Rank_RANK_PINNED,
+func evictionOrder() [7]api.Rank {
+	return [...]api.Rank{
+		api.Rank_RANK_SCANNED_ONCE, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_ORDINARY,
+		api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON, heldOverRank, api.Rank_RANK_PINNED,
+	}
 }
 
 // chooseVictims condemns segments until the rest fit in limit.
 func (s *Store) chooseVictims(limit int64, need Need) {
-	ranks := evictionOrder
+	ranks := evictionOrder()
 	unwanted, unpinned := ranks[:3], ranks[:unpinnedRanks]
 	free := func(seg *segment) bool { return s.retained[seg.file.id].IsZero() }
 	unused := func(seg *segment) bool { return (seg.file.handles == 0 || need >= Early && seg.served) && free(seg) }

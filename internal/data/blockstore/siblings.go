@@ -60,7 +60,8 @@ func (s *Store) HasRoom(size int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	room := s.limit() - s.withheld() - s.used + s.leaving
-	for seg := range s.candidates(evictionOrder[:unpinnedRanks]) {
+	ranks := evictionOrder()
+	for seg := range s.candidates(ranks[:unpinnedRanks]) {
 		if room += seg.size(); payload(room) >= size {
 			break
 		}

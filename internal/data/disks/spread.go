@@ -183,7 +183,7 @@ func (s *Set) spreadSize(disks []*disk, id uint64) int64 {
 }
 
 func (s *Set) heldParts(disks []*disk, id uint64, size int64) uint64 {
-	parts := uint64(content.AllParts)
+	parts := content.AllParts
 	for part := range 64 {
 		first, count, _ := content.FirstParts(size, 1<<part)
 		for at := first; at < first+count; {
