@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 )
 
 func TestEachOfTwoPilotsOfOneNameGetsItsSitesJobs(t *testing.T) {
@@ -20,10 +19,7 @@ func TestEachOfTwoPilotsOfOneNameGetsItsSitesJobs(t *testing.T) {
 				bindings[i] = pilots[i].until("a job is bound", stale, func(r *api.SyncResponse) bool { return len(r.GetBindings()) > 0 }).GetBindings()[0]
 			}
 			pilots[lives].succeed(bindings[lives], "a", "b")
-			spec := &api.TaskSpec{Program: &api.Program{Command: []string{"true"}}, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}, Tags: []string{api.SitesTag([]string{"s0"})}}}
-			g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
-				Info: &queue.Info{User: "ada", Spec: spec, Span: 1, Total: 1}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
-			}}})
+			g.submitAt("s0", &api.Program{Command: []string{"true"}})
 			pilots[lives].take()
 		})
 	}

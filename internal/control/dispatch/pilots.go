@@ -323,7 +323,7 @@ func (r *reconciler) enrol(p *pilot) {
 		p.dismissed = true
 		r.health.Complain(&p.health, api.TooOld("pilot "+p.name).Error(), orphanLeases*r.lease())
 	}
-	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.health.Fit(&p.health)
+	takesWork := !req.GetLeaving() && !p.dismissed && (!p.site.draining || len(p.site.finishing) > 0) && p.hungUp == 0 && r.health.Fit(&p.health)
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {
@@ -335,6 +335,9 @@ func (r *reconciler) enrol(p *pilot) {
 		m.Place, m.User = retry.Place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
 		if req.TimeLeftS != nil {
 			m.Deadline = p.heard + req.GetTimeLeftS()
+		}
+		if tasks := p.site.finishing; p.site.draining {
+			m.Finishing = func(task uint64) bool { return slices.Contains(tasks, task) }
 		}
 		r.sched.SetPilot(p.id, m)
 		p.enrolled = true

@@ -96,6 +96,7 @@ type pinScheduler interface {
 }
 
 type supplyScheduler interface {
+	HasPieces(task uint64) bool
 	SetSupply(factory string, m schedule.Machine, pilots int)
 
 	Divide(left schedule.Budget, bids []schedule.Bid) []int

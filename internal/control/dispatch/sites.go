@@ -32,6 +32,7 @@ type site struct {
 	busy      map[string]uint32   // those of them that have an attempt, by their region
 	absent    absentees
 	draining  bool
+	finishing []uint64                   // the tasks whose pieces it takes all the same
 	tags      map[string]map[uint64]bool // that it has for the tasks that are limited to it
 }
 

@@ -62,10 +62,26 @@ func (r *reconciler) reenrol(s *site) {
 // drain stops, or starts again, giving work to the sites that an admin has drained, removed, moved or resumed.
 func (ss *sites) drain() {
 	for _, name := range slices.Sorted(maps.Keys(ss.byName)) {
-		if s := ss.byName[name]; s.follow(ss.dir) {
+		s := ss.byName[name]
+		changed, was := s.follow(ss.dir), s.finishing
+		if s.finishing = ss.stranded(s); changed || !slices.Equal(was, s.finishing) {
 			ss.reenrol(s)
 		}
 	}
+}
+
+// stranded lists the tasks with jobs that have begun in pieces, and that may run only at s and other sites that are being drained.
+func (ss *sites) stranded(s *site) (tasks []uint64) {
+	if !s.draining || s.region == "" {
+		return nil
+	}
+	for tag, limited := range s.tags {
+		if !slices.ContainsFunc(api.TagSites(tag), func(name string) bool { return !ss.get(name).draining }) {
+			tasks = slices.AppendSeq(tasks, maps.Keys(limited))
+		}
+	}
+	slices.Sort(tasks)
+	return slices.DeleteFunc(tasks, func(task uint64) bool { return !ss.sched.HasPieces(task) })
 }
 
 // follow takes what the directory says of the site, and reports whether that is news. One that is not listed is draining.

@@ -60,6 +60,12 @@ func (s *Scheduler) HasWaiting(task uint64) bool {
 	return len(t.Waiting) > 0 || t.Outside > 0 || t.Aside > 0
 }
 
+// HasPieces reports whether pieces of a task's jobs wait in the window, or may since none of its jobs has been read.
+func (s *Scheduler) HasPieces(task uint64) bool {
+	t := s.tasks[task]
+	return t != nil && (slices.ContainsFunc(t.Waiting, (*state.Job).OfCutJob) || len(t.Waiting) == 0 && t.Outside > 0)
+}
+
 // CloseTask forgets a task's waiting jobs. Its running attempts keep their pilots until they end.
 func (s *Scheduler) CloseTask(id uint64) {
 	t := s.tasks[id]

@@ -124,6 +124,9 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 // Takes reports whether p may start j now, if j fits.
 func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
 	u, r := j.Task.Owner, p.Shape.Region
+	if finishing := p.Machine.Finishing; finishing != nil && (!j.OfCutJob() || !finishing(j.Task.ID)) {
+		return false
+	}
 	return !u.Capped && (p.Only == nil || p.Only == u) && !m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, r)
 }
 

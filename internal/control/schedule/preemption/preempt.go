@@ -113,7 +113,7 @@ func (p *Preempter) ForRacer(v *state.Run, j *state.Job) (host *state.Pilot, lea
 	j.Class.AnyShape(v.Pilot.Shape.Region, func(sh *state.Shape) bool {
 		for _, host = range sh.Some(j.Serial) {
 			better := p.Speeds.Speed(host) > 0.98 && host.Machine.Host != v.Pilot.Machine.Host
-			if better && host.Reserved == nil && (host.Only == nil || host.Only == j.Task.Owner) && !p.Avoids(j, host) {
+			if better && host.Reserved == nil && host.Machine.Finishing == nil && (host.Only == nil || host.Only == j.Task.Owner) && !p.Avoids(j, host) {
 				if leaving = p.roomOn(host, j, givesWay); leaving != nil {
 					return true
 				}

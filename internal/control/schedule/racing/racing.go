@@ -219,7 +219,7 @@ func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot)
 			p := o.Pilots[i]
 			p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
 			speed := s.Speeds.Speed(p)
-			if speed > most && (apart == nil || p.Machine.Host != apart.Machine.Host) && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
+			if speed > most && p.Machine.Finishing == nil && (apart == nil || p.Machine.Host != apart.Machine.Host) && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
 				j.Need.Band.Within(s.ReadBand(r, p.Machine.Site)) {
 				best, most = p, speed
 			}

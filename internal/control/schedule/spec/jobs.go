@@ -152,4 +152,6 @@ type Machine struct {
 	Deadline    float64 // when its time ends; 0 is never
 	OneUser     bool    // serves only the user of its first job
 	User        string  // that user, if it has had one
+	// Finishing is set if its site is being drained. It then takes only the other pieces of jobs that have begun, of the tasks that pass.
+	Finishing func(task uint64) bool
 }

@@ -242,3 +242,6 @@ func (j *Job) ExpectedBytes() float64 {
 // Bulky reports whether the outputs of j's steps are so large that those of all the slots would take over half of the links.
 // Its pieces should then run in one region.
 func (s *Grid) Bulky(j *Job) bool { return cmp.Or(j.Task.Parts, s.Parts)*s.Capacity > s.rate/2 }
+
+// OfCutJob reports whether j is a piece of a job, or its merge.
+func (j *Job) OfCutJob() bool { return j.ID.Piece > 0 || j.End < j.All }

@@ -1,0 +1,13 @@
+# Draining a job's only site left its merge waiting
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** A job with `--site` was running in four pieces when that site was drained. The pieces ended, and the merge waited beside the idle pilot.
+
+**Cause.** A drained site's pilots took no work at all, and a merge is a new attempt.
+
+**Fix.** While pieces of a job wait, and every site that it may use is being drained, those sites' pilots take such pieces and nothing else.
+
+**Test.** `TestADrainedSiteFinishesOnlyTheJobsThatItHasBegun`.
+
+**Cost.** A drain lasts until those jobs have committed. A job that fits only that site for another reason, such as its memory, still waits for the site to be resumed.
