@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/outlier"
 )
 
@@ -16,4 +17,12 @@ func TestAPeerIsNotAccusedOnReadsAlone(t *testing.T) {
 	if c.writeNote(h); strings.Contains(h.Get(noteHeader), "FindsSlow") {
 		t.Errorf("no sample has lagged, yet its note is %s", h.Get(noteHeader))
 	}
+}
+
+// One has a tenth of the other's rate, and the cache that samples them waits a second for a core itself.
+func TestAStarvedPeerIsFoundByACacheThatIsBusyItself(t *testing.T) {
+	_, _, vain := compare(1<<20, true, func(size int64) (own, rival outlier.Pace) {
+		return outlier.Of(2*time.Second, size), outlier.Of(time.Second+time.Second/10, size)
+	})
+	bugtest.Shows(t, vain > 0, "2563: the sampler's own delay hides a starved cache", vain)
 }
