@@ -159,6 +159,7 @@ type Directory struct {
 	Robots        []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                                    // user names that no person may have, sorted
 	DrainingSites []string               `protobuf:"bytes,8,rep,name=draining_sites,json=drainingSites,proto3" json:"draining_sites,omitempty"` // whose pilots get no new work, sorted
 	DenialsMac    []byte                 `protobuf:"bytes,9,opt,name=denials_mac,json=denialsMac,proto3" json:"denials_mac,omitempty"`          // the matchmakers' own check of epoch, revoked, banned, key_ids and robots
+	Withdrawn     []*Withdrawal          `protobuf:"bytes,380,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                            // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,13 @@ func (x *Directory) GetDrainingSites() []string {
 func (x *Directory) GetDenialsMac() []byte {
 	if x != nil {
 		return x.DenialsMac
+	}
+	return nil
+}
+
+func (x *Directory) GetWithdrawn() []*Withdrawal {
+	if x != nil {
+		return x.Withdrawn
 	}
 	return nil
 }
@@ -2969,13 +2977,74 @@ func (x *RotateKeyResponse) GetKeyIds() []uint32 {
 	return nil
 }
 
+// A Withdrawal ends the capabilities that were given for a share of a dataset.
+type Withdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`                   // a ShareID
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                    // of the first directory that has it
+	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"` // when all of those have expired
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_api_grid_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Withdrawal) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 var File_api_grid_proto protoreflect.FileDescriptor
 
 const file_api_grid_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x13\n" +
 	"\x11NoteBackupRequest\"\x14\n" +
-	"\x12NoteBackupResponse\"\x9a\x02\n" +
+	"\x12NoteBackupResponse\"\xce\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -2986,7 +3055,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06robots\x18\a \x03(\tR\x06robots\x12%\n" +
 	"\x0edraining_sites\x18\b \x03(\tR\rdrainingSites\x12\x1f\n" +
 	"\vdenials_mac\x18\t \x01(\fR\n" +
-	"denialsMac\"\x85\x02\n" +
+	"denialsMac\x122\n" +
+	"\twithdrawn\x18\xfc\x02 \x03(\v2\x13.tess.v1.WithdrawalR\twithdrawn\"\x85\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -3217,7 +3287,12 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06retire\x18\x01 \x01(\bR\x06retire\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\",\n" +
 	"\x11RotateKeyResponse\x12\x17\n" +
-	"\akey_ids\x18\x01 \x03(\rR\x06keyIds2\xa4\x01\n" +
+	"\akey_ids\x18\x01 \x03(\rR\x06keyIds\"S\n" +
+	"\n" +
+	"Withdrawal\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs2\xa4\x01\n" +
 	"\x04Grid\x12,\n" +
 	"\x04Join\x12\x14.tess.v1.JoinRequest\x1a\x0e.tess.v1.Grant\x126\n" +
 	"\x05Watch\x12\x15.tess.v1.WatchRequest\x1a\x16.tess.v1.WatchResponse\x126\n" +
@@ -3253,7 +3328,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*NoteBackupRequest)(nil),      // 1: tess.v1.NoteBackupRequest
@@ -3299,76 +3374,78 @@ var file_api_grid_proto_goTypes = []any{
 	(*SetNodeStateResponse)(nil),   // 41: tess.v1.SetNodeStateResponse
 	(*RotateKeyRequest)(nil),       // 42: tess.v1.RotateKeyRequest
 	(*RotateKeyResponse)(nil),      // 43: tess.v1.RotateKeyResponse
-	nil,                            // 44: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 45: tess.v1.Role
-	(*Destination)(nil),            // 46: tess.v1.Destination
-	(*Claims)(nil),                 // 47: tess.v1.Claims
+	(*Withdrawal)(nil),             // 44: tess.v1.Withdrawal
+	nil,                            // 45: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 46: tess.v1.Role
+	(*Destination)(nil),            // 47: tess.v1.Destination
+	(*Claims)(nil),                 // 48: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	4,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	5,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	45, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
-	6,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	9,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	10, // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	11, // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	12, // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	13, // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	7,  // 9: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
-	8,  // 10: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
-	46, // 11: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	45, // 12: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	3,  // 13: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	19, // 14: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
-	45, // 15: tess.v1.Grant.role:type_name -> tess.v1.Role
-	17, // 16: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	3,  // 17: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	20, // 18: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	44, // 19: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	22, // 20: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	3,  // 21: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	3,  // 22: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	5,  // 23: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	45, // 24: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	34, // 25: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	35, // 26: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	47, // 27: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 28: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	18, // 29: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	23, // 30: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	25, // 31: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	27, // 32: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	28, // 33: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	30, // 34: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	32, // 35: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	35, // 36: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	36, // 37: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	38, // 38: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	40, // 39: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	42, // 40: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	1,  // 41: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
-	14, // 42: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	15, // 43: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	20, // 44: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	24, // 45: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	26, // 46: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	3,  // 47: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	29, // 48: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	31, // 49: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	33, // 50: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	35, // 51: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	37, // 52: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	39, // 53: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	41, // 54: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	43, // 55: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	2,  // 56: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
-	13, // 57: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	31, // 58: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	44, // [44:59] is the sub-list for method output_type
-	29, // [29:44] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	44, // 2: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
+	46, // 3: tess.v1.Node.role:type_name -> tess.v1.Role
+	6,  // 4: tess.v1.Layout.regions:type_name -> tess.v1.Region
+	9,  // 5: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	10, // 6: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	11, // 7: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	12, // 8: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	13, // 9: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	7,  // 10: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
+	8,  // 11: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
+	47, // 12: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	46, // 13: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	3,  // 14: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	19, // 15: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
+	46, // 16: tess.v1.Grant.role:type_name -> tess.v1.Role
+	17, // 17: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	3,  // 18: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	20, // 19: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	45, // 20: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	22, // 21: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	3,  // 22: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	3,  // 23: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	5,  // 24: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	46, // 25: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	34, // 26: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	35, // 27: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	48, // 28: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 29: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	18, // 30: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	23, // 31: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	25, // 32: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	27, // 33: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	28, // 34: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	30, // 35: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	32, // 36: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	35, // 37: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	36, // 38: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	38, // 39: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	40, // 40: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	42, // 41: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	1,  // 42: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
+	14, // 43: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	15, // 44: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	20, // 45: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	24, // 46: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	26, // 47: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	3,  // 48: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	29, // 49: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	31, // 50: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	33, // 51: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	35, // 52: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	37, // 53: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	39, // 54: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	41, // 55: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	43, // 56: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	2,  // 57: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
+	13, // 58: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	31, // 59: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	45, // [45:60] is the sub-list for method output_type
+	30, // [30:45] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -3390,7 +3467,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
