@@ -16,7 +16,7 @@
 | Judge a user's own `reduce` | It is the way to count ranges on purpose. |
 | Shuffle ranges of under 12 events | A fixed seed was refused with one event. These are repeated instead, and only wholly constant values are refused. |
 
-It is a check of samples. A [second trial](4120-mean-near-zero.md) gives each event several times, and refuses a number that stays or goes with a square root. A third gives a dozen events 256 times, to numbers that are too random for the second. Even a sum of mere noise then grows 16 times, so one that grows under four times on average over 31 rounds is refused. A time taken is told by its differing between forks with the same random numbers, and is left alone.
+It is a check of samples. A [second trial](4120-mean-near-zero.md) gives each event several times, and refuses a number that stays or goes with a square root. A third gives a dozen events 256 times, to numbers that are too random for the second. Even a sum of mere noise then grows 16 times, so one that grows under four times on average over 31 rounds is refused. A time taken is told by its growing when the clock is slow to read, and is left alone. At first only the third trial spared it, and a steady one was refused in one of ten runs of the test.
 
 **Still open.** A much smeared extreme or mean of rare events passes, and so does a number that no tried range fills. No check can end the kind, since any function may be a sum on all samples but one. Refusing every number without a `reduce=` would, but it would break every program that follows the manual. Counts that come only from a fixed seed, which every range repeats, may be refused.
 

@@ -51,7 +51,7 @@ def without_limits_of_time(monkeypatch):
 
     monkeypatch.setattr(trying.Trials, "_outcome", outcome)
     for module in (trying, trying.trials):
-        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=float))
+        monkeypatch.setattr(module, "time", SimpleNamespace(**vars(time) | {"monotonic": float}))
 
 
 def pt(events):
@@ -87,6 +87,11 @@ def timed(events):
     began = time.perf_counter_ns()
     sum(range(20_000))
     return {"n": len(events), "seconds": (time.perf_counter_ns() - began) / 1e9}
+
+
+def steadily_timed(events):
+    began = time.monotonic()
+    return {"n": len(events), "seconds": max(time.monotonic() - began, 1e-5)}
 
 
 def scattered(events):
@@ -131,6 +136,7 @@ SOUND = {
     "a bootstrap": lambda e, chunk: np.random.default_rng(chunk.seed).poisson(1, (len(e), 50)).sum(0),
     "a prescale": lambda e, chunk: int((noise(e, chunk.seed) > 2).sum()),
     "the time taken": timed,
+    "one that is always the same": steadily_timed,
     "a class that averages": lambda e, chunk: Mean(len(e), noise(e, chunk.seed).mean()),
     "a list of means": lambda e, chunk: {"n": len(e), "means": [float(noise(e, chunk.seed).mean())]},
 }

@@ -10,7 +10,9 @@ import errno
 import functools
 import math
 import random
+import re
 import signal
+import sys
 import time
 from collections.abc import Callable, Set
 from contextlib import suppress
@@ -32,6 +34,7 @@ _SMEARING = 0.05  # random numbers mostly move a mean by less
 _MANY, _LEAST_GROWTH = 256, 4  # with so many copies even a sum of mere noise grows 16 times
 _MANY_BYTES, _QUICK_SECONDS = 32 << 20, 0.3  # the most that those may take, and that a quarter of them may
 _POWERS = {0: "stays as it is", 0.5: "grows only as a square root", -0.5: "shrinks"}
+_CLOCK, _MOST_READS = re.compile(r"(time|perf_counter|monotonic|process_time)(_ns)?|now"), 8
 _NO_SUM = "is not a sum over events: it"
 _REMEDY = "Keep constants, means and extremes out of the result, seed from chunk.seed, or give a reduce= of your own"
 
@@ -141,6 +144,8 @@ class Trial:
         found, failure = self._broken_laws(entries, among)
         if found and self._drops_repeats(entries, found.keys()):
             found, failure = self._broken_laws(entries, among)
+        for way in found.keys() & self._times(np.arange(count)) if found else ():
+            del found[way]
         path = repr(self._chunk.path)
         return Outcome({way.replace(path, witness.ANY_FILE): what for way, what in found.items()}, failure)
 
@@ -235,15 +240,17 @@ class Trial:
         for turn in range(1, ROUNDS):
             if not room:
                 break
+            if turn == 3:  # which spares a time taken the other rounds
+                room = {way: room[way] for way in room.keys() - self._times(entries[:count])}
             some = dice.choice(entries, count, replace=False)
             once, often = self._call(some, 0, turn), self._call(some, 0, turn, _MANY)
-            few, many, others = _summands(once), _numbers(often), self._not_of_events(some) if turn in (4, 20) else ()
+            few, many = _summands(once), _numbers(often)
             room = {
                 way: left
-                for way in (room.keys() & few.keys() & many.keys()).difference(others)
+                for way in room.keys() & few.keys() & many.keys()
                 if (left := room[way] + _LEAST_GROWTH * _size(few[way]) - _size(many[way])) > 0
             }
-        return set(room)
+        return room.keys() - self._draws(entries[:count]) if room else set()
 
     def _can_take_many(self, entries: Any) -> bool:
         def is_quick(times: int) -> bool:
@@ -254,8 +261,8 @@ class Trial:
         fits = self._events.nbytes * len(entries) * _MANY <= _MANY_BYTES * len(self._events)
         return fits and all(is_quick(times) or is_quick(times) for times in (_MANY // 32, _MANY // 4))
 
-    def _not_of_events(self, entries: Any) -> set[str]:
-        """Given the same random numbers, return what differs between calls, as a time does, or is a mere draw."""
+    def _draws(self, entries: Any) -> set[str]:
+        """Return what the same random numbers make the same for few events and for many: a draw for each range."""
         states = witness.randomness()
 
         def call(times: int) -> Flat:
@@ -263,12 +270,36 @@ class Trial:
             vars(random)["_urandom"] = random.Random(0).randbytes  # which seeds numpy's generators too
             return _numbers(self._call(entries, times=times))
 
-        first, *again, many = (forks.run(functools.partial(call, times), 60) for times in (1, 1, 1, _MANY))
-        return {
-            way
-            for way, leaf in first.items()
-            if np.array_equal(leaf, many.get(way)) or not all(np.array_equal(leaf, one.get(way)) for one in again)
-        }
+        with suppress(forks.Failed):
+            few, many = (forks.run(functools.partial(call, times), 20) for times in (1, _MANY))
+            return {way for way, leaf in few.items() if np.array_equal(leaf, many.get(way))}
+        return set()
+
+    def _times(self, entries: Any) -> set[str]:
+        """Return the numbers that grow if the clock is slow to read. A time taken is rightly added up."""
+        delay, reads = 0.0, 0
+
+        def dawdle(_frame: object, event: str, function: Any) -> None:
+            nonlocal reads
+            if event == "c_call" and _CLOCK.fullmatch(function.__name__) and (reads := reads + 1) <= _MOST_READS:
+                until = time.process_time() + delay
+                while time.process_time() < until:
+                    pass
+
+        def sizes() -> dict[str, float]:
+            sys.setprofile(dawdle)
+            try:
+                answer = self._call(entries)
+            finally:
+                sys.setprofile(None)
+            return {way: _size(leaf) for way, leaf in _numbers(answer).items()}
+
+        began, usual = time.perf_counter(), [sizes()]
+        if not reads:
+            return set()
+        usual += [sizes(), sizes()]
+        delay, reads = 3 * (time.perf_counter() - began), 0
+        return {way for way, size in sizes().items() if size > 3 * max(one.get(way, math.inf) for one in usual)}
 
     def _unlike_its_parts(self, among: Any) -> dict[str, str]:
         """Find a number that has been added, and in every round to more than one call gives, or to less."""
