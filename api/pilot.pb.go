@@ -2848,6 +2848,7 @@ type Resume struct {
 	Oldest         uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                                        // in the first of a list: saves of attempts before this one are of a history that a restore dropped
 	SavedS         float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                         // the run time that the save with that serial covers
 	Handout        uint64                 `protobuf:"fixed64,47,opt,name=handout,proto3" json:"handout,omitempty"`                                    // its saves are filed apart. Such an entry is a list by itself, and a list counts only if none before it has a save.
+	DoubtS         float64                `protobuf:"fixed64,432,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                       // with ran_on: a lead within one step counts only beyond this, since its machine may have been slower
 	RanOn          bool                   `protobuf:"varint,431,opt,name=ran_on,json=ranOn,proto3" json:"ran_on,omitempty"`                           // it may have run on after it was given up, and saved more than the attempts after it
 	ForkCapability string                 `protobuf:"bytes,430,opt,name=fork_capability,json=forkCapability,proto3" json:"fork_capability,omitempty"` // set for a racer's saves, which are filed apart
 	WaitedS        float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`                      // in the first of a list: how long earlier attempts may have waited for the last save
@@ -2924,6 +2925,13 @@ func (x *Resume) GetSavedS() float64 {
 func (x *Resume) GetHandout() uint64 {
 	if x != nil {
 		return x.Handout
+	}
+	return 0
+}
+
+func (x *Resume) GetDoubtS() float64 {
+	if x != nil {
+		return x.DoubtS
 	}
 	return 0
 }
@@ -3724,14 +3732,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"other_path\x18\x05 \x01(\tR\totherPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9f\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x02\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\rR\x06oldest\x12\x17\n" +
 	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\x12\x18\n" +
-	"\ahandout\x18/ \x01(\x06R\ahandout\x12\x16\n" +
+	"\ahandout\x18/ \x01(\x06R\ahandout\x12\x18\n" +
+	"\adoubt_s\x18\xb0\x03 \x01(\x01R\x06doubtS\x12\x16\n" +
 	"\x06ran_on\x18\xaf\x03 \x01(\bR\x05ranOn\x12(\n" +
 	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\x19\n" +
 	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\x12\x14\n" +
