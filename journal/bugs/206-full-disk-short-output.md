@@ -19,3 +19,5 @@ Each sandbox's supervisor looks every 50 ms as well, since programs go on while 
 A seccomp filter runs before the call. To see results takes `ptrace` on every write, which would bar the job's own debuggers, and which many sites forbid. Room cannot be reserved for files that do not exist yet, except by a file system for each job, which needs root.
 
 **Since 0.7.** [Jobs are now traced](../tracing.md), so the failed write itself is seen (`TestAWriteThatFailsBetweenAnyTwoLooksSpoilsARun`). The polling, and its gap, are left for runs that cannot be.
+
+The cost of tracing, about 25 µs for each read or write, is stated among the manual's limits. It is the price of seeing failed writes, and no fault.
