@@ -15,6 +15,7 @@ func TestTheScrubGoesOnWhileItsBookmarkHangs(t *testing.T) {
 	g := newGrid(t, patient(Config{}), "s0", "s1")
 	s := g.stores[0]
 	pipe, bookmark := filepath.Join(s.Dir, "pipe"), filepath.Join(s.Dir, "scrub-v1.json")
+	waittest.Until(t, "the first pass", func() bool { _, err := os.Stat(bookmark); return err == nil })
 	check(t, errors.Join(syscall.Mkfifo(pipe, 0o600), os.Rename(pipe, bookmark)))
 	defer func() {
 		reader, err := os.OpenFile(bookmark, os.O_RDWR, 0)
