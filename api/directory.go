@@ -130,7 +130,7 @@ func (c *Claims) User() string {
 func TenureID(name string, tenure uint32) string { return fmt.Sprintf("%s#%d", name, tenure) }
 
 // Refuses reports whether the token has been revoked, its user banned, its login's name given to a robot or another account,
-// or the key of its site's token retired. It also refuses a user's token that lasts for ever
+// its share of a dataset withdrawn, or the key of the token behind it retired. It also refuses a user's token that lasts for ever
 // and does not say whether it is a person's or a robot's, which no release issues.
 func (d *Directory) Refuses(c *Claims) bool {
 	return c.GetId() != "" && slices.Contains(d.GetRevoked(), c.GetId()) ||
@@ -138,6 +138,7 @@ func (d *Directory) Refuses(c *Claims) bool {
 		c.User() != "" && slices.Contains(d.GetBanned(), c.User()) ||
 		c.GetRole() == Role_ROLE_USER && c.GetHolder() == Claims_HOLDER_UNSPECIFIED && c.GetExpiresMs() == 0 ||
 		c.GetHolder() == Claims_HOLDER_LOGIN && d.hasLostName(c) ||
+		slices.ContainsFunc(c.GetAdmissions(), d.hasEnded) ||
 		c.GetKeyId() != 0 && len(d.GetKeyIds()) > 0 && c.GetKeyId() < slices.Min(d.GetKeyIds())
 }
 

@@ -381,6 +381,6 @@ func (svc *Service) Open(ctx context.Context, req *api.OpenRequest) (*api.OpenRe
 		if err != nil {
 			return nil, err
 		}
-		return &api.OpenResponse{Input: svc.Front.Input(ctx, f), Directory: directory.ForRegion(region)}, queue.CheckKept(r, f)
+		return &api.OpenResponse{Input: svc.Front.Input(Admitted(ctx, directory, h), f), Directory: directory.ForRegion(region)}, queue.CheckKept(r, f)
 	})
 }

@@ -19,6 +19,8 @@ import (
 
 // Config names the parts that a service works with.
 type Config struct {
+	Withdraw func(ctx context.Context, shares []uint64, untilMs int64) error // if set, it ends the capabilities of some shares
+
 	Front *frontend.Server
 	Live  Live
 	// Outputs fills a listing with a task's outputs, which are not removed until release is called.

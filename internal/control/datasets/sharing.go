@@ -139,13 +139,27 @@ func (svc *Service) ShareDataset(ctx context.Context, req *api.ShareDatasetReque
 	}
 	svc.rights.Lock()
 	defer svc.rights.Unlock()
-	refs, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) ([]string, error) { return sharedRefs(r, caller, req.GetName()) })
+	var before []*catalog.Header
+	refs, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (_ []string, err error) {
+		name, _, _ := strings.Cut(req.GetName(), "@")
+		if before, err = catalog.Versions(r, name); err != nil {
+			return nil, err
+		}
+		return sharedRefs(r, caller, req.GetName())
+	})
 	resp := &api.ListDatasetsResponse{}
 	for i := 0; i < len(refs) && err == nil; i++ {
 		known := &api.ShareDatasetRequest{Name: refs[i], With: req.GetWith(), Without: req.GetWithout(), Group: req.GetGroup()}
 		var result catalog.Result
 		result, err = svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Share{Share: &catalog.Share{Caller: caller, Request: known}}})
 		resp.Datasets = append(resp.Datasets, result.Shared...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ended, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) ([]uint64, error) { return withdrawnBy(r, req, before) })
+	if len(ended) > 0 && svc.Withdraw != nil {
+		err = svc.Withdraw(ctx, ended, svc.Front.ReadEndMs())
 	}
 	return resp, err
 }

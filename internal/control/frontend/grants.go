@@ -24,14 +24,14 @@ func (svc *Server) GrantRead(ctx context.Context, prefix string) string {
 // ReadCapability is for the matchmaker's own reads.
 func (svc *Server) ReadCapability(prefix string) string { return svc.signRead(svc.Node.Keys, prefix) }
 
-// readEndMs goes by the group's time, which overrules this member's clock.
-func (svc *Server) readEndMs() int64 { return svc.Log.Now().Add(readLife).UnixMilli() }
+// ReadEndMs is when a right to read that is given now ends. It goes by the group's time, which overrules this member's clock.
+func (svc *Server) ReadEndMs() int64 { return svc.Log.Now().Add(readLife).UnixMilli() }
 
 func (svc *Server) signRead(keys *auth.Keyring, prefix string) string {
-	return keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix, ExpiresMs: svc.readEndMs()})
+	return keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix, ExpiresMs: svc.ReadEndMs()})
 }
 
 // Input lets the caller read a file through the caches.
 func (svc *Server) Input(ctx context.Context, f *api.File) *api.Input {
-	return svc.KeysFor(ctx).Input(f, svc.readEndMs())
+	return svc.KeysFor(ctx).Input(f, svc.ReadEndMs())
 }

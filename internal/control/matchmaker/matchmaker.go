@@ -120,6 +120,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	users := userapi.New(userapi.Config{
 		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive, Receipts: receipts, Room: tail.Room,
 		Known:     known,
+		Withdraw:  members.Withdraw,
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)

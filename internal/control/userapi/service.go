@@ -50,6 +50,8 @@ type Config struct {
 	Known     func(addition uint32) bool // whether every matchmaker knows an addition to the log
 	Receipts  *receipts.Checker
 	Room      func() error // if set, it may refuse new work for lack of room elsewhere
+
+	Withdraw func(ctx context.Context, shares []uint64, untilMs int64) error // as in datasets.Config
 }
 
 // A Service serves the API.
@@ -79,7 +81,7 @@ func New(cfg Config) *Service {
 		stores: storeclient.New(toStores, cfg.Directory),
 		trees:  newTaskSet(), starts: newTaskSet(),
 	}
-	svc.Datasets = datasets.New(datasets.Config{Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings})
+	svc.Datasets = datasets.New(datasets.Config{Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings, Withdraw: cfg.Withdraw})
 	svc.delivery = delivery.New(delivery.Config{Front: svc.front, Tasks: svc, Stores: storeclient.New(toStores, cfg.Directory), LockOutputs: svc.outputs.lock})
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {

@@ -275,6 +275,7 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 
 // Rehearse implements api.TasksHandler.
 func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.RehearseResponse, error) {
+	directory := svc.Directory()
 	return frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.RehearseResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
@@ -300,7 +301,10 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 				return nil, err
 			}
 		}
-		directory := svc.Directory()
+		admitted, err := admittedToInputs(ctx, r, directory, job.Task.Info.GetSpec())
+		if err != nil {
+			return nil, err
+		}
 		b, err := binding.NewBuilder(r, nil, directory).Describe(job.Task.Info, job)
 		if err != nil {
 			return nil, err
@@ -316,7 +320,7 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 			if err := queue.CheckKept(r, in.GetFile()); err != nil {
 				return nil, err
 			}
-			in.Capability = svc.front.Input(ctx, in.GetFile()).GetCapability()
+			in.Capability = svc.front.Input(admitted, in.GetFile()).GetCapability()
 		}
 		b.Id = &api.AttemptID{Task: job.Task.ID, Job: req.GetJob(), Attempt: job.NextAttempt}
 		region := req.GetRegion()

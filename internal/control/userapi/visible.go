@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
@@ -85,6 +87,24 @@ func checkInputsReader(ctx context.Context, r pebble.Reader, spec *api.TaskSpec)
 		}
 	}
 	return checkSecondsReader(ctx, r, spec)
+}
+
+// admittedToInputs is datasets.Admitted for each dataset that a task reads.
+func admittedToInputs(ctx context.Context, r pebble.Reader, d *api.Directory, spec *api.TaskSpec) (context.Context, error) {
+	refs := slices.Clone(spec.GetDatasets())
+	for _, in := range spec.SecondInputs() {
+		if in.GetTask() == 0 {
+			refs = append(refs, in.GetDataset())
+		}
+	}
+	for _, ref := range refs {
+		h, err := catalog.Recall(r, ref)
+		if err != nil {
+			return nil, err
+		}
+		ctx = datasets.Admitted(ctx, d, h)
+	}
+	return ctx, nil
 }
 
 // checkRetrier asks of a retry, which may bring any program, the rights that a new task would need.

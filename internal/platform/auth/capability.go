@@ -24,7 +24,7 @@ func madeFor(holder, capability *api.Claims) *api.Claims {
 	}
 	c := proto.CloneOf(capability)
 	c.Id, c.Name, c.Holder, c.ExpiresMs = holder.GetId(), holder.User(), holder.GetHolder(), earliest(c.GetExpiresMs(), end)
-	c.Tenure, c.KeyId = holder.GetTenure(), holder.GetKeyId()
+	c.Tenure, c.KeyId, c.Admissions = holder.GetTenure(), holder.GetKeyId(), holder.GetAdmissions()
 	return c
 }
 

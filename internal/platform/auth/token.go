@@ -172,8 +172,7 @@ func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 		}
 		newest = max(newest, key.Id)
 		if key.Id == id && hmac.Equal(sum, key.signature(signed, claims.GetLentTo())) {
-			// What is made from a site's token is signed anew with later keys, and must still end with this one.
-			if role := claims.GetRole(); role == api.Role_ROLE_SITE || role == api.Role_ROLE_PILOT {
+			if endsWithKey(claims.GetRole()) {
 				claims.KeyId = min(cmp.Or(claims.GetKeyId(), id), id)
 			}
 			return claims, nil
@@ -186,6 +185,11 @@ func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 		return nil, ErrNewerKey
 	}
 	return nil, ErrBadToken
+}
+
+// endsWithKey reports whether what is made from a token must end with its key, though a later one signs that. Servers' tokens are renewed instead.
+func endsWithKey(role api.Role) bool {
+	return role == api.Role_ROLE_USER || role == api.Role_ROLE_ADMIN || role == api.Role_ROLE_SITE || role == api.Role_ROLE_PILOT
 }
 
 // Peek reads a token's claims without checking them. It is for the token's holder, never for a server.
