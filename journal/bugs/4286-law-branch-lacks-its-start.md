@@ -1,4 +1,4 @@
-# 4286: a law branch ran without luigi's START handlers, and saw all branches
+# 4286: a law branch ran without luigi's START handlers
 
 **Found by** an independent model tester of the clients.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A job called `run()` directly, on a branch made from its own parameters, which lack `branches`.
 
-**Fix.** It gives the branch a workflow with the parameters from home, and triggers the event.
+**Fix.** It triggers the event. The branch map stays whole, as in 0.7.0: cutting it [gave wrong results](4445-law-branch-sees-a-cut-map.md).
 
-**Test.** `test_a_branch_is_started_by_its_handlers_and_knows_the_chosen_branches`, beside a local run.
+**Test.** `test_a_branch_is_started_by_its_handlers_and_knows_all_branches`, beside a local run.
 
 **Cost.** None. Handlers of other events run only for the workflow, at home.

@@ -154,6 +154,18 @@ def test_a_call_does_not_lack_a_packages_setting_in_silence(monkeypatch):
             future.result()
 
 
+def test_each_function_in_one_wrapper_is_judged_by_itself_and_not_by_its_time(monkeypatch):
+    def timed(fn):
+        return lambda: {"value": fn(), "at": time.perf_counter_ns() % 10**9}
+
+    monkeypatch.setattr(json, "cut", 25, raising=False)
+    with tess.Executor() as grid:
+        sound, lacking = (grid.submit(timed(fn)) for fn in (lambda: 1, lambda: getattr(json, "cut", 0)))
+    assert sound.result()["value"] == 1
+    with pytest.raises(tess.TaskFailed, match="0 in the job, and 25 here"):
+        lacking.result()
+
+
 def test_a_call_may_differ_at_home_for_other_reasons_and_writes_nothing_there(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     functions = os.getpid, os.getcwd, time.time, lambda: len(os.environ), lambda: Path("new").write_text("x")

@@ -103,10 +103,21 @@ class Chunks(Size):
             old.remove()
         chunks.child("0.json", type="f").dump(1), summary.dump(1)
 
+class Cleared(Chunks):
+    def run(self):
+        self.output()[1].remove()
+        super().run()
+
 class Started(Size):
     scale = 1
     def run(self):
         self.output().dump([self.scale, len(self.branch_map)])
+
+class AfterStarted(Size):
+    def requires(self):
+        return Started.req(self)
+    def run(self):
+        self.output().dump(0)
 
 @Started.event_handler(luigi.Event.START)
 def start(task):
@@ -173,10 +184,23 @@ def test_what_a_branch_removes_of_its_old_outputs_is_removed(law_run, tmp_path, 
 
 
 @pytest.mark.parametrize("workflow", ["local", "tess"])
-def test_a_branch_is_started_by_its_handlers_and_knows_the_chosen_branches(law_run, tmp_path, workflow):
-    done = law_run("tasks.Started", f"--workflow={workflow}", "--offset=0", "--branches=1,2")
+def test_a_branch_is_started_by_its_handlers_and_knows_all_branches(law_run, tmp_path, workflow):
+    done = law_run("tasks.AfterStarted", f"--workflow={workflow}", "--offset=0", "--branches=1,2")
     assert done.returncode == 0, done.stderr
-    assert json.loads((tmp_path / "store/Started2.json").read_text()) == [5, 2]
+    assert json.loads((tmp_path / "store/Started2.json").read_text()) == [5, 3]
+
+
+def test_nothing_is_removed_behind_a_link(law_run, tmp_path):
+    for folder in ("store/all", "published"):
+        (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / "published/1.json").write_text("7")
+    (tmp_path / "store/all/0").symlink_to(tmp_path / "published")
+    done = law_run("tasks.Chunks", "--workflow=tess", "--offset=0", "--branches=0")
+    assert os.listdir(tmp_path / "published") == ["1.json"]
+    assert done.returncode != 0 and "behind the link" in done.stderr, done.stderr
+    done = law_run("tasks.Cleared", "--workflow=tess", "--offset=0", "--branches=0")
+    assert done.returncode == 0, done.stderr
+    assert [os.listdir(tmp_path / folder) for folder in ("published", "store/all/0")] == [["1.json"], ["0.json"]]
 
 
 def test_a_required_branch_runs_on_the_grid_and_never_without_its_files(law_run, tmp_path):

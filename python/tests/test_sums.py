@@ -122,6 +122,7 @@ SOUND = {
     "arrays and means by range": lambda e, chunk: {"n": len(e), (chunk.path, chunk.first): {"pt": pt(e), "m": 2}},
     "a number once for each file": lambda e, chunk: {"n": len(e), "sumw": 17.5 * (chunk.first == 0)},
     "the first events of each file": lambda e, chunk: pt(e)[: max(0, 30 - chunk.first)].sum(),
+    "a histogram by entry": lambda e, chunk: np.histogram(np.arange(chunk.first, chunk.last), 24, (0, 1200))[0],
     "distinct events": lambda e: cutflow(e, distinct(e, "event")),
     "distinct rare events": lambda e: cutflow(e, distinct(rare(e), "event")),
     "only a count of those": lambda e: len(distinct(rare(e), "run", "event")),

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import functools
+import inspect
 import json
 import os
 import sys
@@ -162,11 +163,17 @@ class _Batch(Background):
             future.set_result(value) if error is None else future.set_exception(error)
 
 
-def _code(fn: Any) -> object:
-    """Return what is the same for all calls of one function."""
-    while isinstance(fn, functools.partial):
-        fn = fn.func
-    return getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))
+def _code(fn: Any, depth: int = 6) -> object:
+    """Return what is the same for all calls of one function, and tells apart those that one wrapper calls."""
+    inner = [getattr(fn, "__wrapped__", None)]
+    if isinstance(fn, functools.partial):
+        inner += [fn.func, *fn.args, *fn.keywords.values()]
+    for cell in fn.__closure__ or () if inspect.isfunction(fn) else ():
+        with suppress(ValueError):  # it is empty
+            inner.append(cell.cell_contents)
+    called = (one for one in inner if depth and (inspect.isroutine(one) or isinstance(one, functools.partial)))
+    own = getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))
+    return own, type(getattr(fn, "__self__", None)), *(_code(one, depth - 1) for one in called)
 
 
 class Executor(concurrent.futures.Executor):

@@ -76,9 +76,22 @@ def _unpack(packed: bytes, paths: list[str]) -> None:
                     os.replace(Path(beside, number), path)
 
 
+def _path(name: str, paths: list[str]) -> Path:
+    number, _, rest = name.partition("/")
+    return Path(paths[int(number)], rest)
+
+
 def _remove(names: list[str], paths: list[str]) -> None:
-    for number, _, rest in (name.partition("/") for name in sorted(names)):
-        if (path := Path(paths[int(number)], rest)).is_dir() and not path.is_symlink():
+    """Remove what a job has. It saw a link as a folder, so nothing tells whether it meant the files behind one."""
+    doomed = {
+        path: [above for above in path.parents if places.is_within(str(above), paths)]
+        for path in (_path(name, paths) for name in names)
+    }
+    outermost = [path for path, above in doomed.items() if doomed.keys().isdisjoint(above)]
+    for link in (above for path in outermost for above in doomed[path] if above.is_symlink()):
+        raise UsageError(f"it removes old outputs behind the link {link}: remove those or the link, and run it again")
+    for path in outermost:
+        if path.is_dir() and not path.is_symlink():
             shutil.rmtree(path)
         else:
             path.unlink(missing_ok=True)
@@ -96,18 +109,20 @@ class _Branch(NamedTuple):
 
     kind: Any
     parameters: dict[str, Any]
-    workflows: dict[str, Any]  # its workflow's parameters, which may choose only some branches
     data: comparing.Flat
     targets: list[str]
     paths: list[str]  # of its inputs, and of its own outputs, in which an earlier run may have left something
     packed: bytes
+    links: list[str]  # in those outputs; the job gets what they lead to
 
     @classmethod
     def of(cls, task: Any, also: list[str], shared: set[str]) -> "_Branch":
         inputs, outputs = _local(task.input()), _local(task.output())
         paths = list(dict.fromkeys([*inputs, *also, *(path for path in outputs if path not in shared)]))
-        parameters = task.param_kwargs, task.as_workflow().param_kwargs
-        return cls(type(task), *parameters, comparing.flatten(task.branch_data), inputs + outputs, paths, _pack(paths))
+        own = (Path(path) for path in outputs if path not in shared)
+        links = [str(path) for top in own for path in (top, *top.rglob("*")) if path.is_symlink() and path.is_dir()]
+        data = comparing.flatten(task.branch_data)
+        return cls(type(task), task.param_kwargs, data, inputs + outputs, paths, _pack(paths), links)
 
     def as_call(self) -> Any:
         vars(call := functools.partial(_run, self))[parcel.BRINGS] = self.paths
@@ -127,9 +142,9 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
     places.make_room(branch.targets + branch.paths)
     _unpack(branch.packed, branch.paths)
     task = branch.kind(**branch.parameters)
-    task._workflow_task = branch.kind(**branch.workflows)
     branch.check(task)
     before = _stamps(outputs := _local(task.output()))
+    links = {path: os.open(path, os.O_RDONLY) for path in branch.links}  # to tell one that is removed and made anew
     task.tess_files = list(files)
     task.trigger_event(luigi.Event.START, task)
     if isinstance(more := task.run(), Generator) and next(more, None) is not None:
@@ -138,7 +153,8 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
         raise RuntimeError("the branch has run, and is not complete")
     after = _stamps(outputs)
     unchanged = {name for name, stamp in before.items() if stamp and stamp == after.get(name)}
-    return _pack(outputs, unchanged), list(before.keys() - after.keys())
+    anew = {Path(path) for path, old in links.items() if not os.fstat(old).st_nlink}
+    return _pack(outputs, unchanged), [name for name in before if name not in after or _path(name, outputs) in anew]
 
 
 class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
@@ -200,13 +216,13 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
             total = len(self.task.get_branch_map())
             for future in as_completed(branches):
                 branch = branches.pop(future)
-                if error := future.exception():
-                    self.task.logger.error("branch %d failed: %r", branch.branch, error)
-                    errors.append(error)
-                else:
+                try:
                     packed, removed = future.result()
                     _remove(removed, outputs := _local(branch.output()))
                     _unpack(packed, outputs)
+                except Exception as error:  # which may be any that the branch raised
+                    self.task.logger.error("branch %d failed: %r", branch.branch, error)
+                    errors.append(error)
                 self.task.publish_progress(100 * (1 - len(branches) / total))
         finally:
             grid.shutdown(cancel_futures=True)

@@ -5,7 +5,6 @@ But if new processes here agree with the job, and the session does not, then it 
 """
 
 import os
-import pickle
 import subprocess
 import sys
 import tempfile
@@ -38,6 +37,10 @@ class Rehearsal:
                 self.verdict = forks.ask(fork, (output,), 5 * _PATIENCE) if output else ""
 
 
+def _differs(way: str, *sides: comparing.Flat) -> str | None:
+    return comparing.difference(*({way: side[way]} if way in side else {} for side in sides))
+
+
 def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
     def flat(pickled: bytes) -> comparing.Flat:
         return comparing.flatten(results.Reader(pickled, sent.classes).load()[0])
@@ -64,11 +67,16 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
     if trace or evidence.needs["seconds"] > _MOST_SECONDS or evidence.needs["bytes"] > _MOST_BYTES:
         return ""
     theirs, ours = comparing.flatten(value), forks.run(in_session, _PATIENCE)
-    if not (what := comparing.difference(theirs, ours)):
+    if comparing.have_same_numbers(theirs, ours):
         return ""
-    if pickle.dumps(forks.run(in_session, _PATIENCE)) != pickle.dumps(ours):
-        return ""
-    if comparing.have_same_numbers(theirs, ours) or any(comparing.difference(theirs, anew(seed)) for seed in "12"):
+    again = forks.run(in_session, _PATIENCE)
+    numbers = (way for way, leaf in theirs.items() if type(leaf) is not str)
+    ways = {way for way in numbers if _differs(way, theirs, ours) and not _differs(way, ours, again)}
+    for seed in "12":
+        fresh = anew(seed) if ways else {}
+        if any(_differs(way, theirs, fresh) for way in ways):  # or some of many random numbers might agree by chance
+            return ""
+    if not (what := ways and _differs(min(ways), theirs, ours)):
         return ""
     return (
         f"the function computes something else in a job than here: {what}. A job does not run your script or "

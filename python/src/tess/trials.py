@@ -108,6 +108,13 @@ def _lagging(once: object, often: object, times: int) -> set[tuple[str, float, i
     return {(way, power, at) for way, power, at in near if at in added[way]}
 
 
+def _has_moved(here: Any, later: Any) -> bool:
+    """Tell an array in which at least half of the places that were filled are now empty."""
+    if here is None or not (count := np.count_nonzero(here)):
+        return False
+    return later is None or (here.shape == later.shape and bool(2 * np.count_nonzero(later[here != 0]) <= count))
+
+
 def _is_sum(way: str, *sides: Flat) -> bool:
     """Tell an array to which two parts contribute just what the whole has: both to one number, or each to many."""
     if not all(way in side and side[way].shape == sides[1][way].shape for side in sides[1:] + sides[:1]):
@@ -224,10 +231,10 @@ class Trial:
         with suppress(Exception):  # the function's, which may need more than a dozen events
             stunted = self._stunted(entries, set(filter(_is_content, doubtful - found.keys())))
             found |= dict.fromkeys(stunted, f" {_NO_SUM} hardly grows if each comes {_MANY} times. {_REMEDY}")
-        if found:  # copies lie further on in the file, where a function that takes only its first events counts none
+        if found:  # copies lie further on in the file, where a function that goes by entry fills other bins, or none
             with suppress(Exception):  # the function's, at entries that the file lacks
-                early = filled(self._call(entries)) - filled(self._call(entries, max(len(entries), _MANY)))
-                found = {way: what for way, what in found.items() if way not in early}
+                here, later = (_numbers(self._call(entries, start)) for start in (0, max(len(entries), _MANY)))
+                found = {way: what for way, what in found.items() if not _has_moved(here.get(way), later.get(way))}
         if found and len(entries) > 1:  # real events have the last word
             sides = [_numbers(self._call(some)) for some in (entries, entries[::2], entries[1::2])]
             return {way: what for way, what in found.items() if not _is_sum(way, *sides)}

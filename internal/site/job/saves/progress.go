@@ -111,7 +111,7 @@ func (p *Progress) SetState(state []outputs.File) {
 }
 
 // SkippedRanges is Skipped, for a whole job that goes by entries. Where a job is cut, steps with no entries may fall in runs of their own. If the program
-// failed on all the others of the job or of a file, they count as left out too, as they would if it were not cut.
+// failed on all the others of a file, they count as left out too, as they would if it were not cut.
 func (p *Progress) SkippedRanges() []*api.Skipped {
 	list, worked := p.Skipped(), map[uint32]bool{} // by file
 	for _, f := range p.Done {
@@ -124,8 +124,6 @@ func (p *Progress) SkippedRanges() []*api.Skipped {
 		first, end := file*api.EntrySteps, (file+1)*api.EntrySteps
 		if worked[file] {
 			continue
-		} else if len(worked) == 0 {
-			first, end = 0, uint32(p.Next())
 		}
 		if i == 0 || list[i-1].GetStep() < first {
 			run.Step = first

@@ -21,3 +21,10 @@ func TestAFileOfWhichNothingWorkedIsLeftOutWithItsIdleSteps(t *testing.T) {
 		t.Errorf("it left out %v, want %v", got, want)
 	}
 }
+
+func TestAFileWithNoEntryInASampleIsNotLeftOutBesideABadOne(t *testing.T) {
+	p := Progress{Done: []Finished{{End: api.EntrySteps, Skipped: &LeftOut{}}, {End: 2 * api.EntrySteps, Idle: new(true)}}}
+	if got := p.SkippedRanges(); len(got) != 1 || got[0].GetEndStep() != api.EntrySteps {
+		t.Errorf("it left out %v", got)
+	}
+}
