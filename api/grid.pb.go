@@ -1636,6 +1636,7 @@ type NodeStatus struct {
 	Recalling            uint32                 `protobuf:"varint,60,opt,name=recalling,proto3" json:"recalling,omitempty"`                                                                                                   // of an origin: files that its archive's tape API has undertaken to bring
 	LargestDiskBytes     int64                  `protobuf:"varint,45,opt,name=largest_disk_bytes,json=largestDiskBytes,proto3" json:"largest_disk_bytes,omitempty"`                                                           // of a store with several, all in service: what the largest holds and can still take
 	Displaced            string                 `protobuf:"bytes,46,opt,name=displaced,proto3" json:"displaced,omitempty"`                                                                                                    // the problem, if another process has taken its name
+	Unreached            bool                   `protobuf:"varint,47,opt,name=unreached,proto3" json:"unreached,omitempty"`                                                                                                   // of a relay or cache: its own address refuses it, and nobody has called it there
 	TakesLent            bool                   `protobuf:"varint,340,opt,name=takes_lent,json=takesLent,proto3" json:"takes_lent,omitempty"`                                                                                 // it can verify a capability with Claims.lent_to
 	Delivers             bool                   `protobuf:"varint,270,opt,name=delivers,proto3" json:"delivers,omitempty"`                                                                                                    // a store that can copy objects to destinations, and read them from there
 	unknownFields        protoimpl.UnknownFields
@@ -1789,6 +1790,13 @@ func (x *NodeStatus) GetDisplaced() string {
 		return x.Displaced
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetUnreached() bool {
+	if x != nil {
+		return x.Unreached
+	}
+	return false
 }
 
 func (x *NodeStatus) GetTakesLent() bool {
@@ -3179,7 +3187,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xe6\x05\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x84\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3203,7 +3211,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\rsaves_rest_on\x184 \x03(\v2$.tess.v1.NodeStatus.SavesRestOnEntryR\vsavesRestOn\x12\x1c\n" +
 	"\trecalling\x18< \x01(\rR\trecalling\x12,\n" +
 	"\x12largest_disk_bytes\x18- \x01(\x03R\x10largestDiskBytes\x12\x1c\n" +
-	"\tdisplaced\x18. \x01(\tR\tdisplaced\x12\x1e\n" +
+	"\tdisplaced\x18. \x01(\tR\tdisplaced\x12\x1c\n" +
+	"\tunreached\x18/ \x01(\bR\tunreached\x12\x1e\n" +
 	"\n" +
 	"takes_lent\x18\xd4\x02 \x01(\bR\ttakesLent\x12\x1b\n" +
 	"\bdelivers\x18\x8e\x02 \x01(\bR\bdelivers\x1a>\n" +

@@ -154,7 +154,7 @@ func (r *reconciler) stuck() (cause string, sound bool) {
 		return fmt.Sprintf("%d finished jobs cannot store their outputs; check the stores", uploading), false
 	case len(r.attempts) == 0 && r.rations.held() != "":
 		return r.rations.held(), false
-	case r.now < r.tapeUntil && (working || r.sites.offered()) && !r.caches.failing():
+	case r.now < r.tapeUntil && r.now >= r.stalledUntil && (working || r.sites.offered()) && !r.caches.failing():
 		return "jobs wait for files that are being recalled from tape", true
 	case !working:
 		return "jobs are queued, and no pilot takes work", false
@@ -164,6 +164,16 @@ func (r *reconciler) stuck() (cause string, sound bool) {
 		return "jobs wait for their inputs; check the origins, caches and links", false
 	}
 	return "", false
+}
+
+// noteFetches keeps what stuck needs to tell a wait for tape from one that needs an operator.
+func (r *reconciler) noteFetches(nodes []*api.NodeState, lasts float64) {
+	if slices.ContainsFunc(nodes, func(n *api.NodeState) bool { return n.GetUp() && n.GetStatus().GetRecalling() > 0 }) {
+		r.tapeUntil = r.now + lasts // the files have yet to cross a link
+	}
+	if r.caches.sched.FetchStalled() {
+		r.stalledUntil = r.now + lasts // an order that is given again takes a while to stall
+	}
 }
 
 // offered reports whether any factory is there to start pilots.

@@ -8,7 +8,6 @@ import (
 	"example.org/tess/internal/control/health"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestWhyDoesNotBlameTheInputsOfAJobThatHasNone(t *testing.T) {
@@ -18,15 +17,6 @@ func TestWhyDoesNotBlameTheInputsOfAJobThatHasNone(t *testing.T) {
 	if strings.Contains(why, "inputs") || !strings.Contains(why, "save") {
 		t.Error(why)
 	}
-}
-
-func TestARecallOfOtherFilesExcusesNoStall(t *testing.T) {
-	r := &reconciler{
-		generation: &generation{}, health: &health.Grid{}, backlog: &backlog{}, caches: &caches{}, tapeUntil: 1,
-		pilots: map[uint64]*pilot{1: {enrolled: true}}, attempts: map[schedule.AttemptID]*attempt{{}: {stalled: true}},
-	}
-	cause, sound := r.stuck() // no cache has said that any of its files is delayed
-	bugtest.Shows(t, sound, "2560: any recall from tape turns a stall into a warning", cause)
 }
 
 func TestARacerLeadsWithinAStep(t *testing.T) {

@@ -56,6 +56,7 @@ type reconciler struct {
 	lastSweep, nextSweep float64
 	lastProgress         float64 // when a job last committed or computed, or none was due to
 	tapeUntil            float64 // until when a wait for inputs is put down to a recall from tape
+	stalledUntil         float64 // and until when it is not, since other files do not come either
 }
 
 // sweepsPerLease sets how often leases are checked.
@@ -233,9 +234,7 @@ func (r *reconciler) sweep() {
 	r.backlog.sweep()
 	r.backlog.inquire()
 	nodes := r.Nodes()
-	if slices.ContainsFunc(nodes, func(n *api.NodeState) bool { return n.GetUp() && n.GetStatus().GetRecalling() > 0 }) {
-		r.tapeUntil = r.now + stuckLeases*r.lease() // the files have yet to cross a link
-	}
+	r.noteFetches(nodes, stuckLeases*r.lease())
 	r.health.Stores = health.SurveyStores(nodes)
 	for _, region := range r.dir.GetLayout().GetRegions() {
 		r.sched.SetKeeps(region.GetName(), placement.Keeps(nodes, region.GetName()))

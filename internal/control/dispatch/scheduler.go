@@ -75,6 +75,7 @@ type cacheScheduler interface {
 	SetHeld(cache string, file uint64, held schedule.Held)
 	Measured(selection uint64, bytes, of int64)
 	SetDelayed(cache string, files []uint64)
+	FetchStalled() bool
 	SetTraffic(cache string, t schedule.Traffic)
 	SetServing(cache string, rate float64)
 	RecallStaged(region string, in schedule.Input, came schedule.Held, age float64)

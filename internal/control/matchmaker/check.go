@@ -69,7 +69,7 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 	if found.stranded != "" {
 		add(checkServer, "%s", found.stranded)
 	}
-	for _, text := range slices.Concat(found.troubles, unserved(state)) {
+	for _, text := range slices.Concat(found.troubles, unserved(state), unreached(state)) {
 		add(checkServer, "%s", text)
 	}
 	for _, site := range state.Sites {

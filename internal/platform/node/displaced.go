@@ -16,6 +16,7 @@ func (n *Node) Displacements() uint64 { return n.displacements.Load() }
 // displaced adds to status that the directory gives another address for this node, as after a second start or a restore. It reports whether this node
 // should join again, since that has lasted for a lease and no server of its name is there.
 func (n *Node) displaced(ctx context.Context, status *api.NodeStatus) (rejoin bool) {
+	status.Unreached = n.reach.unreached()
 	entry := n.Directory().Node(n.Name)
 	listed := entry.GetAddress()
 	if listed == "" || listed == n.Address {

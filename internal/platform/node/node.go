@@ -62,6 +62,7 @@ type Node struct {
 	alias          string            // the host's name in Options.Listen, if it has one
 	displacedSince time.Time         // of the watch loop
 	displacements  atomic.Uint64
+	reach          reach
 	blankDisk      atomic.Bool // until the leader has been told
 	lock           *dirlock.Lock
 	status         atomic.Pointer[func() *api.NodeStatus]

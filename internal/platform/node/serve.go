@@ -91,7 +91,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 	g, running := errgroup.WithContext(held)
 	requests := new(inFlight)
 	server := &http.Server{
-		Handler:           requests.track(logPanics(n.Log, n.Mux)),
+		Handler:           requests.track(logPanics(n.Log, n.noteCalls(n.Mux))),
 		TLSConfig:         n.TLS(),
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: time.Minute,
@@ -105,7 +105,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 		defer requests.drain()
 		return server.Close()
 	})
-	for _, loop := range append(loops, n.watch, n.keepHistory, n.awaitChange) {
+	for _, loop := range append(loops, n.watch, n.keepHistory, n.awaitChange, n.tryOwnAddress) {
 		g.Go(func() error { return loop(running) })
 	}
 	n.Log.Info("serving", "role", n.Role.Word(), "address", n.Address)
