@@ -159,7 +159,7 @@ type TailStanding struct {
 	LedMs         int64                  `protobuf:"varint,10,opt,name=led_ms,json=ledMs,proto3" json:"led_ms,omitempty"` // when it last knew a leader to be at work, by its own clock
 	NowMs         int64                  `protobuf:"varint,11,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // by the same clock
 	Restarted     bool                   `protobuf:"varint,12,opt,name=restarted,proto3" json:"restarted,omitempty"`      // since it last heard a leader at work
-	Kept          *TailPoint             `protobuf:"bytes,13,opt,name=kept,proto3" json:"kept,omitempty"`                 // the last that a leader has sent this process
+	Kept          *TailPoint             `protobuf:"bytes,13,opt,name=kept,proto3" json:"kept,omitempty"`                 // the last that a leader has sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

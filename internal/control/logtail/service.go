@@ -252,7 +252,8 @@ func (s *Service) Lead(ctx context.Context) {
 		s.told.Release()
 		s.office, s.told = nil, nil
 	})
-	sessions.Go(func() { crash.Loop(ctx, func(ctx context.Context) { s.rebuildTold(ctx, o, pass, state.GetCaKey()) }) })
+	// This is not waited for, since a caller that has stopped reading may hold its state.
+	go crash.Loop(ctx, func(ctx context.Context) { s.rebuildTold(ctx, o, pass, state.GetCaKey()) })
 	type route struct{ name, address string }
 	stops := map[route]context.CancelFunc{}
 	var listed *api.Directory

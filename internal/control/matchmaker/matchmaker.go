@@ -84,11 +84,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	members := registry.NewService(m.registry, log, m.queue)
 	forward := newForwarder(n, log, m.registry, members.Known)
 	defer forward.transport.CloseIdleConnections()
-	told := filepath.Join(n.Dir, toldFolder)
-	_ = os.RemoveAll(told) // after a crash. If it stays, its next use says why
+	told := &rebuilder{dir: filepath.Join(n.Dir, toldFolder), own: cfg.Dir, lend: log.Lend}
+	_ = os.RemoveAll(told.dir) // what a crash has left only takes room
 	tail := logtail.New(logtail.Config{
 		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue, members.Known),
-		MayPause: func() bool { return members.Known(queue.Mended) }, Rebuild: rebuildIn(told, log),
+		MayPause: func() bool { return members.Known(queue.Mended) }, Rebuild: told.rebuild,
 	})
 	defer tail.Close()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
@@ -124,6 +124,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)
+	told.disk = users.Disk
 	members.MayMoveDestination = users.MayMoveDestination
 	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
@@ -119,26 +116,6 @@ func toldFor(tail keeper, r *http.Request) *replica.Still {
 		return nil
 	}
 	return tail.Told()
-}
-
-// toldFolder is where a leader builds the last state that was told, beside its own.
-const toldFolder = "told"
-
-var errReleased = errors.New("the state is no longer needed")
-
-func rebuildIn(dir string, log *replica.Replica) logtail.Rebuild {
-	return func(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], last uint64, hold func(*replica.Still)) error {
-		cfg := newMachines().config(dir, "", "")
-		cfg.Before = last + 1
-		_, err := replica.Replay(cfg, state, entries, io.Discard, func(r pebble.Reader) error {
-			log.Lend(r, last, hold)
-			return errReleased
-		})
-		if errors.Is(err, errReleased) {
-			err = nil
-		}
-		return errors.Join(err, os.RemoveAll(dir))
-	}
 }
 
 // A checkedWriter calls check before anything goes out, and drops that if it fails.

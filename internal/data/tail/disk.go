@@ -38,6 +38,7 @@ type Disk struct {
 	bookmark vfs.File
 	reached  *api.TailPoint // the last entry, or a later one that damage has taken
 	ledMs    int64
+	kept     *api.TailPoint
 }
 
 type segment struct {
@@ -135,7 +136,7 @@ func (d *Disk) Close() {
 // Standing describes what is held.
 func (d *Disk) Standing() *api.TailStanding {
 	s := d.chain.Standing()
-	s.LedMs = d.ledMs
+	s.LedMs, s.Kept = d.ledMs, d.kept
 	s.Damaged = d.forgot() || s.Base == nil && (d.stateSize > 0 || slices.ContainsFunc(d.segments, func(s segment) bool { return s.top != nil }))
 	return s
 }

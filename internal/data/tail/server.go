@@ -39,7 +39,6 @@ type Server struct {
 	damagedAt atomic.Pointer[time.Time]
 	calls     calls
 	led       atomic.Bool // this process has heard a leader in office
-	kept      atomic.Pointer[api.TailPoint]
 }
 
 // Mount adds the service to a store, which must also call Run.
@@ -103,7 +102,6 @@ func (s *Server) Look(ctx context.Context, req *api.TailRequest) (standing *api.
 	err = s.use(ctx, func(d *Disk) error {
 		standing = s.describe(d.Standing())
 		standing.Led, standing.NowMs, standing.Restarted = led, time.Now().UnixMilli(), !s.led.Load()
-		standing.Kept = s.kept.Load()
 		return nil
 	})
 	return standing, err
@@ -174,7 +172,7 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 				return err
 			}
 			if m := batch[len(batch)-1]; m.Committed != nil {
-				s.kept.Store(m.Kept)
+				d.NoteKept(m.Kept)
 				s.led.Store(true)
 				if at := *call.heard.Load(); call.works(at) {
 					d.Led(at.UnixMilli())
