@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 
@@ -25,13 +24,17 @@ func (r record) checkNumber() error {
 		return nil
 	}
 	names, _ := a.box.SiteLookups()
-	if !slices.ContainsFunc(names, func(name string) bool {
+	for _, name := range names {
+		if _, done := a.reusing.searched.LoadOrStore(name, true); done {
+			continue
+		}
 		named, err := unlessSilent(a.setup, "the site's programs", func() (bool, error) { return a.runner.searched.namesJob(r.ctx, name), nil }, nil)
-		return named || err != nil
-	}) {
-		return nil
+		if named || err != nil {
+			a.reusing.searched.Delete(name)
+			return errNeedsNumber
+		}
 	}
-	return errNeedsNumber
+	return nil
 }
 
 // searched remembers of each version of a site's file whether it names the job's number.

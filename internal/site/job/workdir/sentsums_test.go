@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
@@ -91,4 +92,6 @@ func TestOnlyAProgramThatSetsDatesExcusesACopyThatHasChanged(t *testing.T) {
 	if err := run(`was=$(stat -c %z table); while [ "$(stat -c %z table)" = "$was" ]; do chmod +x table; done`); !errors.Is(err, local.ErrDamaged) {
 		t.Errorf("after chmod: %v", err)
 	}
+	err := run(`touch -r table other`)
+	bugtest.Shows(t, err == nil, "4261: a date that is set on another file excuses the damage", err)
 }
