@@ -8,8 +8,8 @@
 
 **Fix.** The client reads the directory's epoch, and the change takes effect only at that epoch; otherwise it reads again. Each such request raises the epoch, even if it changes nothing, so it outdates all that were sent before it.
 
-**What stays open.** A `key rotate` or `token issue` whose answer is lost makes a second key or token, which undoes nothing.
+That left a `key rotate` or `token issue` whose answer was lost making a second key or token. Each request now has a random key too. The registry remembers the one that last rotated, and a token's id is a hash of it.
 
-**Test.** `TestALateCopyOfAnAdminsRequestUndoesNothing`.
+**Test.** `TestALateCopyOfAnAdminsRequestUndoesNothing`, `TestARotationWhoseAnswerIsLostMakesOneKey` and `TestAnIssueWhoseAnswerIsLostMakesOneToken`.
 
-**Cost.** One more call for each change. An optional header, which an older leader ignores.
+**Cost.** One more call for each change. Two optional headers, which an older leader ignores.

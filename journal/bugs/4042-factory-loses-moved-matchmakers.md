@@ -1,11 +1,13 @@
-# Factory loses moved matchmakers
+# A factory lost the grid once its token's matchmakers had moved
 
-**Found by** an independent model tester of the operators' tools. **Open.** This is its report.
+**Found by** an independent model tester of the operators' tools.
 
-- **Rank:** 2
-- **Kind:** HANG
-- **Trigger:** Each matchmaker that a site's token names is moved, one at a time, with the check passing after each. That may be spread over years; a token issued while the grid had one matchmaker needs only one move.
-- **Seen:** The running factory's site gets no pilot again. Either the factory cannot reach the grid, or it still can and each new pilot dials only the old addresses. The check passed after the last move, and fails only once work has stalled. No page says to issue sites new tokens.
-- **Cause** (by reading): internal/site/factory/factory.go:52 dials only the token's addresses, and config.go:147 gives new pilots that token unchanged. The gateway keeps a list (gateway/servers.go); the factory has none.
-- **Runs** (5851f63e): 3 of 3. The control passed.
-- **Script:** `4042-factory-loses-moved-matchmakers.py`
+**How it showed.** After each matchmaker had moved in turn, the site got no pilot again.
+
+**Cause.** The factory and its pilots dialled only the addresses in the site's token.
+
+**Fix.** Each answer to an offer names the matchmakers. The factory keeps the new ones in its ledger, and gives them to its pilots in a variable. We rejected rewriting the token, which does not reach workers that have a `token_file`, and a flag, which an older pilot would refuse. The token's addresses come first, since they may be aliases that only the site can use.
+
+**Test.** `TestAFactoryAndItsPilotsOutliveTheMatchmakersOfTheirToken`.
+
+**Cost.** One new field in the answer and in the ledger. A pilot that is started by hand, or is of 0.7.0, still needs a token that names a live matchmaker.

@@ -1,11 +1,13 @@
-# Up fails after key retire
+# `tess up` failed after a key's retirement
 
-**Found by** an independent model tester of the operators' tools. **Open.** This is its report.
+**Found by** an independent model tester of the operators' tools.
 
-- **Rank:** 3
-- **Kind:** PROMISE
-- **Trigger:** The three commands of users.md that rotate and retire the key, on a grid of `tess up`; then `down` and `up`. Or revoking the site's token.
-- **Seen:** `tess up` stops the whole grid and exits 1 with "the token is missing or not valid here", naming no file. With a revoked site token it also stops the grid, so no new token can be issued.
-- **Cause** (by reading): internal/localgrid/up.go:233 (`reshape`) uses the folder's client.yaml, which `dropRetiredTokens` does not renew. That also overlooks revoked tokens.
-- **Runs** (5851f63e): 3 of 3, and once for the revocation with an earlier script. The control passed.
-- **Script:** `4047-up-fails-after-key-retire.py`
+**How it showed.** After `key retire`, or the revocation of a site's token, `tess up` stopped the grid and exited.
+
+**Cause.** It used the tokens in the folder, which the grid refused.
+
+**Fix.** It signs a new admin's token with the matchmakers' keys, which are in the same folder, and issues a new token to a site whose own is revoked.
+
+**Test.** `TestUpRenewsTheTokensThatAnAdminHasEnded`.
+
+**Cost.** None in speed or format.

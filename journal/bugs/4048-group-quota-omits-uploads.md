@@ -1,11 +1,13 @@
-# Group quota omits uploads
+# A group's quota left out uploads and software
 
-**Found by** an independent model tester of the operators' tools. **Open.** This is its report.
+**Found by** an independent model tester of the operators' tools.
 
-- **Rank:** 3
-- **Kind:** PROMISE
-- **Trigger:** Plain use: a group has a quota, and a member runs `dataset upload` or `software add`.
-- **Seen:** 10 MB are stored under a quota of 1 MB, `tess quota` shows the group at 0 B, and tasks run. A group at 200% can go on uploading. A user's quota refuses the same upload.
-- **Cause** (by reading): internal/control/queue/quota.go:49: `chargeGroup` is called only for tasks' objects (lines 59, 66, 85). Reservations charge only the user.
-- **Runs** (5851f63e): 3 of 3. The control passed.
-- **Script:** `4048-group-quota-omits-uploads.py`
+**How it showed.** A member stored 10 MB under a group's quota of 1 MB, and the group was shown at 0 B.
+
+**Cause.** Only tasks' outputs were charged to groups.
+
+**Fix.** An upload is billed to its user's first group as it becomes a dataset or software, and is refused if the group has reached its quota. We rejected billing at the reservation, since an interrupted upload would hold the whole group's tasks for a day, and a task with `--send` would be refused where it is now held.
+
+**Test.** `TestUploadsAndSoftwareCountAgainstAGroupsQuota`.
+
+**Cost.** One more logged command for each. The refusal comes after the bytes have been sent, and the upload that crosses the quota is taken. Uploads from before the upgrade, and tasks' sent files, count only for their user.

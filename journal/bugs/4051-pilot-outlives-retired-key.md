@@ -1,11 +1,13 @@
-# Pilot outlives retired key
+# A pilot outlived the retirement of its token's key
 
-**Found by** an independent model tester of the operators' tools. **Open.** This is its report.
+**Found by** an independent model tester of the operators' tools.
 
-- **Rank:** 2
-- **Kind:** SECURITY
-- **Trigger:** A pilot is connected during `key rotate`. The admin then runs `key retire --force`, the manual's remedy for a stolen server.
-- **Seen:** `token list` calls the site's token retired. Five leases later its pilot is still given another user's new `--private` task, reads the sent file, and commits. By the code this never ends. Revoking the token stops it, but a token or session made with a stolen key has an id that nobody knows.
-- **Cause** (by reading): internal/control/relay/relay.go:161-164 signs any good session anew with the newest key, and a session does not record the key of the token that it came from. Fix to try: carry that key's id in the session, and give no new job once it is retired.
-- **Runs** (5851f63e): 3 of 3. The control, which also revokes the token, passed twice.
-- **Script:** `4051-pilot-outlives-retired-key.py`
+**How it showed.** A pilot that was connected during `key rotate` was given private tasks for ever after `key retire`.
+
+**Cause.** A relay signs any good session anew with the newest key, and a session did not record the key of its site's token.
+
+**Fix.** Verifying a token notes its key in the claims, and what is made from it keeps that number. It can never be later than the key that signed it, so a stolen key cannot claim a newer one. Every server refuses claims whose key is retired. An unforced retirement now also waits for the jobs on pilots with old tokens, and names their sites. We rejected giving such pilots no new jobs from the rotation on, since both keys are promised to work until the retirement.
+
+**Test.** `TestAPilotOfARetiredKeyGetsNoNewJob`. The two tests of rotation under load had relied on the bug, and now restart their pilots with a new token, as the manual says.
+
+**Cost.** One new claim. Pilots that were not given a new token exit at the retirement.

@@ -1,11 +1,13 @@
-# Retire trusts unsaved key
+# A retirement trusted a key that a server had not saved
 
-**Found by** an independent model tester of the operators' tools. **Open.** This is its report.
+**Found by** an independent model tester of the operators' tools.
 
-- **Rank:** 3
-- **Kind:** PROMISE
-- **Trigger:** A cache's disk is full during `key rotate` and `key retire`. It gets room again, and is restarted before the directory next changes. By reading, any role's is alike.
-- **Seen:** `retire` and the check pass. After the restart the cache runs, and is refused for good: "the token is missing or not valid here".
-- **Cause** (by reading): internal/platform/node/identity.go, `keep`: a failed save is not tried again, and `poll` reports the key that is only in memory.
-- **Runs** (5851f63e): 3 of 3. The control passed.
-- **Script:** `4055-retire-trusts-unsaved-key.py`
+**How it showed.** A cache whose disk was full during a rotation was refused for good after its next restart.
+
+**Cause.** A failed save was not repeated, and the server reported the key in its memory.
+
+**Fix.** It repeats the save with each report, and reports the key on its disk.
+
+**Test.** `TestAKeyIsRetiredOnlyOnceEveryServerHasSavedTheNext`.
+
+**Cost.** `key retire` waits while a server cannot write its folder, as it does while one is down.

@@ -1,9 +1,13 @@
-# An upload to a former group's dataset still fills your quota, though you can neither see nor remove it.
+# A former member paid for an upload that she could not remove
 
-**Found by** an independent model tester of the fixes to access and deliveries. **Open.** This is its report.
+**Found by** an independent model tester of the fixes to access and deliveries.
 
-- Rank 3, HANG. On 59d4450a. Caused by the fix of 3404 (d6a15cb8).
-- Trigger: Erin uploads to higgs's dataset and leaves higgs. The upload fills her quota and her tasks are held, but `dataset list` hides it and `dataset rm` refuses.
-- Cause: internal/control/catalog/owners.go:18 `Owns` no longer counts the adder, who is still charged.
-- Runs: 2 of 2. The control passes, and so does 0.7.0.
-- Script: `4163-former-member-pays-for-hidden-upload.py`
+**How it showed.** Erin uploaded to a group's dataset and left the group. The upload filled her quota, and she could neither see nor remove it.
+
+**Cause.** An earlier fix took the dataset from her, and left her the charge.
+
+**Fix.** When a user's quota is about to stop an upload, a submission or a release, the leader bills such uploads to the group alone. Only a caller's token shows their groups, so it cannot be done sooner. We rejected billing the group alone from the start, since `--group` would then lift every member's quota.
+
+**Test.** `TestAFormerMemberPaysForNoUploadOfTheGroups`.
+
+**Cost.** A new logged command, and one reading of the datasets' headers for each such request of a user who is over quota (not measured). Until then `tess quota` shows the bytes as hers.

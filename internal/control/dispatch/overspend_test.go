@@ -20,3 +20,10 @@ func TestThePilotsOfALongSilentFactoryStillCountAgainstABudget(t *testing.T) {
 	after := shared.left(0).PerHour
 	bugtest.Shows(t, before == 0 && after == 5, "3526: the whole budget can be spent a second time", []float64{before, after})
 }
+
+func TestANewLeaderPricesThePilotsOfAStoppedFactory(t *testing.T) {
+	ss := &sites{generation: &generation{dir: new(api.Directory), settings: &api.Settings{LeaseS: 60}}, sched: noSupply{}, byName: map[string]*site{}}
+	ss.get("dear").tally.cores = 2
+	left := purse{ss, &api.Budget{Sites: []string{"dear"}, PerHour: new(20.0)}}.left(0)
+	bugtest.Shows(t, left.PerHour == 20, "4049: a leader that has never heard their factory takes them to cost nothing", left)
+}
