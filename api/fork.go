@@ -7,3 +7,6 @@ const forkBit = 1 << 31
 func (id *AttemptID) Forked() *AttemptID {
 	return &AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece() | forkBit, Attempt: id.GetAttempt()}
 }
+
+// MostSlower is how many times slower than another a job's machine is taken to be, at worst, when only their run times are known.
+const MostSlower = 4

@@ -32,6 +32,8 @@ type Reclaims struct {
 	Excused int `json:"over_one_save_excused"`
 	// BehindAfterCut counts the jobs that went on from further back than a save of theirs, though no cut hid it any more.
 	BehindAfterCut int `json:"behind_after_cut"`
+	// UnclearAfterCut counts those that were behind by no more than a faster machine could have made up, which the grid cannot see.
+	UnclearAfterCut int `json:"unclear_after_cut"`
 	// RedoneAcrossCutsS is the work of jobs that save which was done on both sides of a cut.
 	RedoneAcrossCutsS float64 `json:"redone_across_cuts_s"`
 	// TriesUsed counts the attempts of any sound job that were charged to it, other than for its crashes.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/scenario"
 )
@@ -40,7 +41,11 @@ func (n *Night) judgeReunion(j *job, attempts []history.Attempt, r *Reclaims) {
 		}
 		lost, heir := min(e.ReachedS, j.workUntil(j.attempt(next)))-reached, j.attempt(next)
 		heir.BoundS = at
-		if lost > n.allowedLoss(j, e, e.ToS, heir, max(at, next.FromS)) && !counted {
+		switch over := lost - n.allowedLoss(j, e, e.ToS, heir, max(at, next.FromS)); {
+		case over <= 0 || counted:
+		case !j.Divisible() && over <= (api.MostSlower-1)*(reached-next.ResumedS):
+			r.UnclearAfterCut++
+		default:
 			counted, r.BehindAfterCut = true, r.BehindAfterCut+1
 			r.Examples = append(r.Examples, fmt.Sprintf("%s had reached %.2f s in %s by %.2f s; at %.2f s, after the cut, %s in %s lacked %.2f s of that",
 				a.ID, e.ReachedS, a.Region, e.ToS, max(at, next.FromS), heir.ID, heir.Region, lost))

@@ -221,6 +221,7 @@ func (b *Builder) resumable(p *queue.Piece) ([]*queue.Run, error) {
 // What came before a failure of the program is kept too: the next try goes on from its last save.
 func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (resumes []*api.Resume) {
 	var savedMs int64
+	var laterS float64       // that the attempts after this one have worked
 	var racer *api.Usage     // that has saved
 	var beside []*api.Resume // handouts that were not known to be ahead. The pilot looks at their saves too, and takes the furthest.
 	saved, named, outrun := 0, map[string]bool{}, false
@@ -234,7 +235,10 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial(), SavedS: a.GetUsage().GetSavedS()}
 		r.Handout = a.GetId().GetHandout()
 		r.RanOn = run.Untold() && racer == nil && len(resumes) > 0 && (outrun || !named[a.GetRegion()])
-		outrun = outrun || a.GetCause() == api.Cause_CAUSE_OUTRUN
+		if r.GetRanOn() && !outrun && !slices.ContainsFunc(earlier, func(run *queue.Run) bool { return run.Racer() && run.GetAttempt().GetId().Key() == id.Key() }) {
+			r.DoubtS = (api.MostSlower - 1) * laterS
+		}
+		outrun, laterS = outrun || a.GetCause() == api.Cause_CAUSE_OUTRUN, laterS+a.GetUsage().GetWallS()-a.GetUsage().GetStalledS()
 		if run.Racer() {
 			racer = a.GetUsage()
 		} else if racer != nil && a.GetUsage().GetNextStep() <= racer.GetNextStep() { // the slower machine's longer time is not more work

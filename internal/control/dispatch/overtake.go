@@ -92,22 +92,25 @@ func (r *reconciler) sweepHidden() {
 	}
 }
 
-// judgeLead stops a if it is well behind a.ledBy. That is known only once it has found its save.
+// judgeLead stops a if it is clearly behind a.ledBy, which is known only once it has found its save.
+// If a faster machine could have made up the difference, a runs on, and is raced from the other save.
 func (r *reconciler) judgeLead(a *attempt) {
 	own, other := a.usage, a.ledBy
-	worked := max(own.GetSavedS(), own.GetWallS()-own.GetStalledS())
+	worked := own.GetWallS() - own.GetStalledS()
 	if other == nil || a.loadsSave || own.GetSavedS() == 0 && worked < r.lease()/4 {
 		return
 	}
-	lead, steps := other.GetSavedS()-worked, int(min(other.GetNextStep(), a.end))-int(max(own.GetNextStep(), a.id.Piece))
-	if steps != 0 { // which say more than the times of two machines
-		lead = float64(steps-1) * other.GetSavedS() / float64(max(other.GetNextStep(), a.id.Piece+1)-a.id.Piece)
-		if steps > 0 && a.task.Checkpoints {
-			lead = max(lead, other.GetSavedS()-worked)
-		}
-	}
-	if a.ledBy = nil; lead > r.lease() {
+	a.ledBy = nil
+	step := max(own.GetNextStep(), a.id.Piece)
+	longer, steps := other.GetSavedS()-max(own.GetSavedS(), worked), int(min(other.GetNextStep(), a.end))-int(step)
+	switch wholeSteps := float64(steps-1) * other.GetSavedS() / float64(max(other.GetNextStep(), a.id.Piece+1)-a.id.Piece); {
+	case wholeSteps > r.lease():
 		r.stopOvertaken(a)
+	case steps < 0 || !a.task.Checkpoints || longer <= r.lease():
+	case steps > 0 || longer > (api.MostSlower-1)*worked:
+		r.stopOvertaken(a)
+	default:
+		r.sched.SetFork(a.id, r.now-a.bound+longer, step)
 	}
 }
 

@@ -11,10 +11,11 @@ func TestAnAttemptGivesWayToTheOneThatItReplacedIfThatRanOnFarAhead(t *testing.T
 		own, other *api.Usage
 		stopped    bool
 	}{
-		"hours ahead":                  {&api.Usage{SavedS: 600}, &api.Usage{SavedS: 7200}, true},
-		"seconds ahead":                {&api.Usage{SavedS: 600}, &api.Usage{SavedS: 610}, false},
-		"steps ahead, in less time":    {&api.Usage{SavedS: 7200, NextStep: 2}, &api.Usage{SavedS: 6000, NextStep: 6}, true},
-		"steps behind, in longer time": {&api.Usage{SavedS: 600, NextStep: 6}, &api.Usage{SavedS: 7200, NextStep: 2}, false},
+		"hours ahead":                      {&api.Usage{SavedS: 600}, &api.Usage{SavedS: 7200}, true},
+		"longer, perhaps for being slower": {&api.Usage{SavedS: 4000, WallS: 4000}, &api.Usage{SavedS: 7200}, false},
+		"seconds ahead":                    {&api.Usage{SavedS: 600}, &api.Usage{SavedS: 610}, false},
+		"steps ahead, in less time":        {&api.Usage{SavedS: 7200, NextStep: 2}, &api.Usage{SavedS: 6000, NextStep: 6}, true},
+		"steps behind, in longer time":     {&api.Usage{SavedS: 600, NextStep: 6}, &api.Usage{SavedS: 7200, NextStep: 2}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := start(t, &api.Settings{LeaseS: 600})

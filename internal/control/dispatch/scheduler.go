@@ -27,6 +27,7 @@ type pilotEvents interface {
 type attemptEvents interface {
 	Adopt(pilot uint64, t schedule.Task, unit schedule.Job, age float64)
 	Observe(id schedule.AttemptID, u schedule.Usage)
+	SetFork(id schedule.AttemptID, seconds float64, step uint32)
 	SetMovable(id schedule.AttemptID, stalled float64)
 	Trimmed(id schedule.AttemptID, end uint32)
 	Release(id schedule.AttemptID)

@@ -1,12 +1,12 @@
 package queue
 
-import "example.org/tess/internal/control/retry"
+import (
+	"example.org/tess/api"
+	"example.org/tess/internal/control/retry"
+)
 
 // Racers file their saves apart from the job's own, as its fork. Within a step nothing shows which of the two is further on,
 // since only the program can read its state. So neither replaces the other: the job goes on from its own saves, and its next racer from the fork's.
-
-// forkWorth is how many times longer than its racers a job must run without them before it counts as past their work.
-const forkWorth = 4
 
 // A Fork is what a piece's racers may have saved.
 type Fork struct {
@@ -30,7 +30,7 @@ func (p *Piece) Fork() (f Fork) {
 			f = Fork{Oldest: a.GetId().GetAttempt()}
 		}
 		f.Step, sinceMs = max(f.Step, a.GetRacesFrom(), a.GetUsage().GetNextStep()), a.GetEndedMs()
-		f.WorthS += forkWorth * float64(a.GetEndedMs()-a.GetStartedMs()) / 1000
+		f.WorthS += api.MostSlower * float64(a.GetEndedMs()-a.GetStartedMs()) / 1000
 		if a.GetUsage().GetSaves() > 0 || retry.CostsTry(a.GetOutcome()) { // its last save is now the job's own, or leads to a failure
 			f.WorthS = 0
 		}

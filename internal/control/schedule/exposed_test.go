@@ -118,3 +118,17 @@ func TestAJobOfRareSavesTakesASteadyMachineOnceOneIsIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatGaveUpWaitingMovesBeforeItsFirstSave(t *testing.T) {
+	g := uneven{rig: newRig(t, Config{})}
+	g.SetSupply("f", steadyCore(), 10)
+	g.join(spotCore())
+	g.submit(Task{User: "u", Saving: Saving{Every: 7200}}, Job{Saves: true, Estimate: 36_000})
+	for range 25 {
+		g.remedies(lease)
+	}
+	g.join(steadyCore())
+	if all := g.remedies(lease); len(all.Moves) != 1 {
+		t.Errorf("once a steady machine has come: %+v", all)
+	}
+}

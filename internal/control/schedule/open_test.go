@@ -15,3 +15,13 @@ func TestSeveralTasksSoftwareFitsAPilotsDiskTogether(t *testing.T) {
 	bound := g.match()
 	bugtest.Shows(t, len(bound) > 1, "3612: each task's software is compared with the disk by itself", len(bound))
 }
+
+func TestAForkIsTakenUpBesideWaitingJobs(t *testing.T) {
+	g := uneven{rig: newRig(t, Config{})}
+	g.join(Machine{Region: "r", Resources: Resources{Cores: 2}})
+	g.submit(Task{User: "ada"}, Job{Estimate: 3600, Saves: true, Fork: 600})
+	g.match()
+	g.submit(Task{User: "ada"}, Job{Estimate: 3600})
+	races := g.remedies(30).Races
+	bugtest.Shows(t, len(races) == 0, "4431: with no idle slot, the save that may be further on is dropped", races)
+}

@@ -57,6 +57,13 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 	return all
 }
 
+// SetFork gives a running attempt a Job.Fork, counted from its start.
+func (s *Scheduler) SetFork(id AttemptID, seconds float64, step uint32) {
+	if v := s.runs[id]; v != nil {
+		v.Job.Fork, v.Job.ForkStep = float32(seconds), step
+	}
+}
+
 // race starts spec beside v, if there is a pilot for it.
 func (s *Scheduler) race(v *state.Run, spec Job, remedy racing.Remedy) []Race {
 	var p *state.Pilot

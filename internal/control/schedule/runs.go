@@ -20,8 +20,10 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	}
 	j.Lacked, j.RanIn = j.Spots[r.Index].Lack, r
 	s.stager.Started(j, r)
+	stopgap := s.matcher.GaveUpWaiting(j, p)
 	s.drop(j)
 	s.start(j, p, g.Now)
+	s.runs[j.ID].Stopgap = stopgap
 	s.bound = append(s.bound, Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources, Preempts: p.Leaving, Returns: returns})
 	p.Leaving = nil
 }

@@ -60,11 +60,20 @@ func (e Extent) compare(o Extent) int {
 
 // beats compares two lines' saves. A racer's machine was chosen for another speed than its rival's, so their times say nothing.
 func (l *line) beats(o *line) bool {
-	own, other := l.extent, o.extent
+	own, other := l.extent.less(l.resume[0].GetDoubtS()), o.extent.less(o.resume[0].GetDoubtS())
 	if l.forked() != o.forked() {
 		return own.Next > other.Next || own.Next == other.Next && own.Within > 0 && other.Within == 0
 	}
 	return own.compare(other) > 0
+}
+
+// less takes so many seconds off the work within the step, but not all of it.
+func (e Extent) less(seconds float64) Extent {
+	if seconds <= 0 || e.Within <= 0 {
+		return e
+	}
+	left := max(e.Within-api.Duration(seconds), 1)
+	return Extent{e.Next, left, time.Duration(float64(e.CPU) * float64(left) / float64(e.Within))}
 }
 
 func (l *line) forked() bool { return l.resume[0].GetForkCapability() != "" }

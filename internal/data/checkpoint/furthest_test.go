@@ -103,3 +103,13 @@ func TestAHandoutsSavesAreCopiedOutOfTheirRegion(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestALeadThatASlowerMachineWouldExplainHidesNoSave(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	r.saveNoted(attempt(0, 1), ran(100e9))
+	r.saveNoted(attempt(0, 2), ran(60e9))
+	for doubtS, want := range map[float64]int{30: 100e9, 180: 60e9} {
+		r.expectNote(ran(want), &api.Resume{Attempt: 2, Caches: r.all()}, &api.Resume{Attempt: 1, RanOn: true, DoubtS: doubtS})
+	}
+}

@@ -57,6 +57,11 @@ func (m *Matcher) stopgap(j *state.Job) bool {
 	return !j.Saves && !j.Confined() && m.risksTooMuch(j) && m.FitsSteady(j, nil) && !m.SteadyOnesFailed(j)
 }
 
+// GaveUpWaiting reports whether j, which saves seldom, starts on p for want of a steady machine that fits it.
+func (m *Matcher) GaveUpWaiting(j *state.Job, p *state.Pilot) bool {
+	return p.Machine.Reclaimable && j.Saves && m.risksTooMuch(j) && m.FitsSteady(j, nil) && !m.SteadyOnesFailed(j)
+}
+
 // unknownLength reports whether neither j's owner nor its task has said anything of how long it takes.
 func unknownLength(j *state.Job) bool {
 	return j.Task.RunTimes.Finished == 0 && j.Features.Estimate == 0

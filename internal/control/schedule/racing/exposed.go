@@ -15,14 +15,11 @@ func atRisk(v *state.Run) bool { return !v.Job.Merge() && v.Pilot.Machine.Reclai
 
 func savesWhenAsked(j *state.Job) bool { return j.Saves && !j.Task.Saving.ByStep }
 
-// sheltered reports whether v, which is exposed, could simply move to an idle steady machine of its region, since it saves when it is asked.
+// sheltered reports whether v, which is exposed, could simply move to an idle steady machine, since it saves when it is asked.
+// It need not have shown that yet, if it would otherwise still be waiting.
 func (s *Steward) sheltered(v *state.Run) bool {
 	j := v.Job
-	if !savesWhenAsked(j) || !s.Exposed(v) {
-		return false
-	}
-	p := s.steadyHost(v, *j)
-	return p != nil && p.Shape.Region == v.Pilot.Shape.Region
+	return savesWhenAsked(j) && (v.Saved || v.Stopgap) && j.Preempted < mostMoves && s.Exposed(v) && s.steadyHost(v, *j) != nil
 }
 
 // steadyHost returns an idle machine that is never reclaimed, on which j would beat v. If v is exposed, j need not beat it.

@@ -41,7 +41,7 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	j := v.Job
 	moves := (v.Saved || uncut(v)) && !j.Divisible() && j.Preempted < mostMoves
 	races := (!j.Divisible() || v.Step+1 == j.End) && v.Step < max(j.End, 1) && !j.Merge() && s.Now >= v.RaceAfter
-	if !moves && !races || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() {
+	if !moves && !races && !v.Stopgap || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() {
 		return None
 	} else if races && s.forkHost(v, j) != nil {
 		return Race
@@ -50,7 +50,7 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	}
 	p := s.Prospect(v)
 	switch {
-	case moves && uncut(v) && p.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), moves && v.Saved && (s.mayEndTheNight(v) || s.sheltered(v)):
+	case moves && uncut(v) && p.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), moves && v.Saved && s.mayEndTheNight(v), s.sheltered(v):
 		return Move
 	case races && !savesWhenAsked(j) && s.Exposed(v) && s.steadyHost(v, *j) != nil:
 		return Race

@@ -201,6 +201,7 @@ type Run struct {
 	RaceAfter   float64 // when a racer may be sought for it again
 	RescueAfter float64 // and one that displaces other runs
 	Unraceable  bool    // the queue allowed none, when it was last asked
+	Stopgap     bool    // it saves seldom, and began on a reclaimable machine though a steady one was to come
 	Exposed     bool    // it is listed among the runs that need one on a steady machine
 	Rescuing    bool    // it took another run's slot to race, and keeps that
 	Rival       *Run    // that runs the same steps
