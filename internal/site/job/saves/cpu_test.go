@@ -9,7 +9,7 @@ import (
 )
 
 func TestASaveAddsUpItsProcessorTimeUnlessSomeIsUnknown(t *testing.T) {
-	for loaded, want := range map[string]time.Duration{`{"version":3,"cpu_ns":5}`: 12, `{"version":3}`: Unknown} {
+	for loaded, want := range map[string]time.Duration{`{"version":3,"cpu_ns":5}`: 12, `{"version":3,"ran_ns":9}`: Unknown} {
 		s, err := readNote([]byte(loaded))
 		if err != nil {
 			t.Fatal(err)

@@ -44,7 +44,7 @@ type note struct {
 	Version  int           `json:"version"`
 	Count    int           `json:"steps"` // of finished runs
 	Ran      time.Duration `json:"ran_ns"`
-	CPU      time.Duration `json:"cpu_ns"`
+	CPU      time.Duration `json:"cpu_ns,omitempty"`
 	First    int           `json:"first,omitempty"`
 	Runs     []Finished    `json:"runs,omitempty"`
 	State    []shaped      `json:"state,omitempty"`
@@ -87,7 +87,7 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 }
 
 func readNote(text []byte) (*Save, error) {
-	n := note{CPU: Unknown}
+	var n note
 	if err := json.Unmarshal(text, &n); err != nil {
 		return nil, fmt.Errorf("read the checkpoint's note: %w", err)
 	}
@@ -97,6 +97,9 @@ func readNote(text []byte) (*Save, error) {
 	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, CPU: n.CPU, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
 	for len(s.Done) < n.Count {
 		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
+	}
+	if n.CPU == 0 && checkpoint.ExtentOf(&parcel.Manifest{Note: text}).Within > 0 {
+		s.CPU = Unknown
 	}
 	for _, piece := range n.State {
 		s.State = append(s.State, outputs.File{Name: string(piece.Name), Shape: &piece.Shape})
