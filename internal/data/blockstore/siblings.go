@@ -12,6 +12,9 @@ import (
 
 // This file has what a cache needs of a store that is one of several.
 
+// LargeShare sets which files are large, and may be spread over several stores: those of over an eighth of one.
+const LargeShare = 8
+
 // Has reports whether a file is stored or open here.
 func (s *Store) Has(id uint64) bool {
 	s.mu.Lock()
@@ -55,13 +58,13 @@ func (s *Store) Columns(id uint64, forget bool) (_ *api.Sparse, byColumn bool) {
 	return held, f.sparse != nil
 }
 
-// HasRoom reports whether a file of some size would fit beside what is pinned.
-func (s *Store) HasRoom(size int64) bool {
+// HasRoom reports whether a file of some size would fit, if those up to a rank were evicted.
+func (s *Store) HasRoom(size int64, upTo api.Rank) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	room := s.limit() - s.withheld() - s.used + s.leaving
 	ranks := evictionOrder()
-	for seg := range s.candidates(ranks[:unpinnedRanks]) {
+	for seg := range s.candidates(ranks[:slices.Index(ranks[:], upTo)+1]) {
 		if room += seg.size(); payload(room) >= size {
 			break
 		}

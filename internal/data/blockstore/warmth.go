@@ -38,7 +38,7 @@ func (s *Store) Changes(req *api.TellRequest, limit int) (more bool) {
 			sparse, news := f.tellSparse(now)
 			if asks {
 				req.Evicting = append(req.Evicting, id)
-			} else if !news && now == f.told && (now != 0 || sparse != nil) && f.Size <= s.capacity/2 { // a file that was forgotten and made anew has told == 0, so "none" is always said. Other stores may have the rest of a large one.
+			} else if !news && now == f.told && (now != 0 || sparse != nil) && f.Size <= s.capacity/LargeShare { // a file that was forgotten and made anew has told == 0, so "none" is always said. Other stores may have the rest of a large one.
 				continue
 			}
 			if f.told = now; sparse != nil {

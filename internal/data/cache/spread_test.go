@@ -28,23 +28,24 @@ func TestAFileThatFitsOnlyOnSeveralDisksIsKept(t *testing.T) {
 	}
 }
 
-func TestANewFilePassesOverTheDisksThatAreFullOfPins(t *testing.T) {
+func TestFilesThatFitTheDisksTogetherEvictNoneOfEachOther(t *testing.T) {
 	const size = blockstore.MinCapacity
-	r, c, _ := withDisks(t, someDisks(t, size, size, size, size, size, size, size, size), nil)
-	var files []*file
-	for range r.disks { // each has room for one
-		f := r.add(size / 2)
-		c.Blocks.Rank([]*api.Ranked{{File: f.entry.GetId(), Rank: api.Rank_RANK_PINNED}}, false)
-		r.read(f)
-		files = append(files, f)
+	for each, count := range map[int]int{size / blockstore.LargeShare: 44, size / 2: 9} {
+		t.Run("", func(t *testing.T) {
+			r, c, p := withDisks(t, someDisks(t, size, size, size, size, size, size, size, size), nil)
+			p.orders <- &api.OrdersResponse{}
+			p.orders <- &api.OrdersResponse{} // so any reset of the ranks is over
+			var files []*file
+			for range count {
+				f := r.add(each)
+				c.Blocks.Rank([]*api.Ranked{{File: f.entry.GetId(), Rank: api.Rank_RANK_NEEDED_SOON}}, false)
+				r.read(f)
+				files = append(files, f)
+			}
+			r.read(files...)
+			r.wantSent(0, files...)
+		})
 	}
-	for i, d := range r.disks {
-		if segments, _ := os.ReadDir(d.Dir + "/segments"); len(segments) == 0 {
-			t.Errorf("disk %d is empty", i)
-		}
-	}
-	r.read(files...)
-	r.wantSent(0, files...)
 }
 
 func TestAFileThatIsLargerThanAllTheDisksPassesThrough(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
@@ -79,7 +80,7 @@ func (t *tier) holder(id uint64) *disk {
 	return nil
 }
 
-// home returns the disk that has a file or is to get it, unless none is in use. It passes over those that are too full of pins for so many bytes.
+// home returns the disk that has a file or is to get it, unless none is in use. It passes over those that are too full of needed files for so many bytes.
 func (t *tier) home(id uint64, size int64) *disk {
 	switch len(t.inUse) {
 	case 0:
@@ -91,7 +92,12 @@ func (t *tier) home(id uint64, size int64) *disk {
 		return d
 	}
 	order := content.Rendezvous(id, t.inUse, weigh)
-	return order[max(slices.IndexFunc(order, func(d *disk) bool { return size == 0 || d.HasRoom(size) }), 0)]
+	for _, upTo := range []api.Rank{api.Rank_RANK_ORDINARY, api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON} {
+		if i := slices.IndexFunc(order, func(d *disk) bool { return size == 0 || d.HasRoom(size, upTo) }); i >= 0 {
+			return order[i]
+		}
+	}
+	return order[0]
 }
 
 // Open loads the disks side by side. One that is slow to load joins later, and one that cannot be loaded is left out, unless all are.

@@ -3,6 +3,7 @@ package disks
 import (
 	"context"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"example.org/tess/api"
@@ -17,16 +18,35 @@ import (
 // stripesPerDisk is enough for the disks' shares to come out nearly even.
 const stripesPerDisk = 64
 
-// spreads reports whether a file of some size is spread. Saves may take nearly half of a disk.
+// spreads reports whether a file of some size is spread. Larger ones would leave wide gaps on each disk.
 func (s *Set) spreads(size int64) bool {
-	return len(s.disks.all) > 1 && !slices.ContainsFunc(s.disks.all, func(d *disk) bool { return size <= d.Size/2 })
+	return len(s.disks.all) > 1 && !slices.ContainsFunc(s.disks.all, func(d *disk) bool { return size <= d.Size/blockstore.LargeShare })
 }
 
 // stripeOf returns which of some disks has a block of a spread file, and where that stripe ends.
 func (s *Set) stripeOf(disks []*disk, id uint64, size, block int64) (_ *disk, end int64) {
 	const unit = max(content.WideBlocks, content.BatchBlocks)
 	length := (content.Blocks(size)/int64(stripesPerDisk*len(s.disks.all))/unit + 1) * unit
-	return content.First(id<<24+uint64(block/length), disks, weigh), (block/length + 1) * length
+	key, end := id<<24+uint64(block/length), (block/length+1)*length
+	if d := s.disks.inTurn(key); slices.Contains(disks, d) {
+		return d, end
+	}
+	return content.First(key, disks, weigh), end
+}
+
+// inTurn shares any run of numbers among all the disks by their sizes, far more evenly than a hash would.
+func (t *tier) inTurn(n uint64) *disk {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	var total uint64
+	for _, d := range t.all {
+		total += uint64(d.Size)
+	}
+	at, _ := bits.Mul64(n*goldenRatio, total)
+	i := 0
+	for ; at >= uint64(t.all[i].Size); i++ {
+		at -= uint64(t.all[i].Size)
+	}
+	return t.all[i]
 }
 
 func weigh(d *disk) (string, int64) { return d.Dir, d.Size }
