@@ -29,6 +29,7 @@ NEED_FILES = [
     "ctypes.CDLL(None).access('/'.join([*SF.split('/'), 'a.txt']).encode(), 0)",
 ]
 LACK_NOTHING = [
+    "ctypes.CDLL(None).access(b'$ORIGIN/../lib', 0)",
     "os.path.exists('other.json'), glob.glob('*.csv'), os.path.exists('[ab].dat')",
     "os.path.exists('/dev/nvidia9'), os.path.exists(sys.prefix + '/none')",
     "(os.path.exists('sf.json') or True) and open('sf.json', 'w').write('1')",

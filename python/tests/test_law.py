@@ -122,6 +122,7 @@ class AfterStarted(Size):
 @Started.event_handler(luigi.Event.START)
 def start(task):
     task.scale = 5
+    open(os.environ["STORE"] + "/logs/started", "a").close()
 
 class Sum(law.Task):
     def requires(self):
@@ -177,6 +178,7 @@ def test_what_a_branch_removes_of_its_old_outputs_is_removed(law_run, tmp_path, 
     (store := tmp_path / "store").joinpath("all/0").mkdir(parents=True)
     for name in ("all/0/0.json", "all/0/1.json", "all/0/notes", "all/other", "rare0"):
         (store / name).write_text("7")
+    (store / "all/0/dangling").symlink_to("gone")
     done = law_run("tasks.Chunks", f"--workflow={workflow}", "--offset=0", "--branches=0")
     assert done.returncode == 0, done.stderr
     left = {str(path.relative_to(store)): path.read_text() for path in store.rglob("*") if path.is_file()}
@@ -185,9 +187,18 @@ def test_what_a_branch_removes_of_its_old_outputs_is_removed(law_run, tmp_path, 
 
 @pytest.mark.parametrize("workflow", ["local", "tess"])
 def test_a_branch_is_started_by_its_handlers_and_knows_all_branches(law_run, tmp_path, workflow):
+    (tmp_path / "store/logs").mkdir(parents=True)
     done = law_run("tasks.AfterStarted", f"--workflow={workflow}", "--offset=0", "--branches=1,2")
     assert done.returncode == 0, done.stderr
     assert json.loads((tmp_path / "store/Started2.json").read_text()) == [5, 3]
+
+
+def test_a_folder_that_other_branches_share_is_neither_sent_nor_missed(law_run, tmp_path):
+    (tmp_path / "store/all").mkdir(parents=True)
+    with open(tmp_path / "store/all/large", "w") as file:
+        file.truncate(2 << 30)
+    done = law_run("tasks.Chunks", "--workflow=tess", "--offset=0", "--branches=1")
+    assert done.returncode == 0, done.stderr
 
 
 def test_nothing_is_removed_behind_a_link(law_run, tmp_path):

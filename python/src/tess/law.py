@@ -35,28 +35,29 @@ def _local(targets: object) -> list[str]:
     return [os.path.abspath(getattr(target, "abspath", target.path)) for target in local]
 
 
-def _stamps(paths: list[str]) -> dict[str, tuple[int, int] | None]:
-    """Return each file and folder of some targets by its name in a pack, with what tells that a file has changed."""
+def _stamps(paths: list[str], sent: list[str]) -> dict[str, tuple[int, int] | None]:
+    """Return each file and folder of the sent targets by its name in a pack, with what tells a change."""
     found = {}
     for number, top in enumerate(map(Path, paths)):
-        for path in filter(Path.exists, (top, *top.rglob("*"))):
+        for path in filter(Path.exists, (top, *top.rglob("*")) if str(top) in sent else ()):
             stamp = None if path.is_dir() else (path.stat().st_size, path.stat().st_mtime_ns)
             found[str(Path(str(number), path.relative_to(top)))] = stamp
     return found
 
 
 def _pack(paths: list[str], but: Container[str] = ()) -> bytes:
-    def within_limit(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
-        if entry.name in but:
-            return None
-        if packed.tell() + entry.size > MOST_BYTES:
+    def add(path: str, name: str) -> None:
+        if name in but or not os.path.exists(path):  # as for a dangling link
+            return
+        if packed.tell() + os.path.getsize(path) > MOST_BYTES:
             raise UsageError(f"{path} takes a branch's local targets past 1 GiB: keep such files in a dataset")
-        return entry
+        archive.add(path, name, recursive=False)
+        for inner in sorted(os.listdir(path)) if os.path.isdir(path) else ():
+            add(os.path.join(path, inner), f"{name}/{inner}")
 
     with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w", dereference=True) as archive:
         for number, path in enumerate(paths):
-            if os.path.exists(path):
-                archive.add(path, str(number), filter=within_limit)
+            add(path, str(number))
     return packed.getvalue()
 
 
@@ -143,7 +144,7 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
     _unpack(branch.packed, branch.paths)
     task = branch.kind(**branch.parameters)
     branch.check(task)
-    before = _stamps(outputs := _local(task.output()))
+    before = _stamps(outputs := _local(task.output()), branch.paths)
     links = {path: os.open(path, os.O_RDONLY) for path in branch.links}  # to tell one that is removed and made anew
     task.tess_files = list(files)
     task.trigger_event(luigi.Event.START, task)
@@ -151,7 +152,7 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
         raise UsageError("a branch cannot yield tasks in a job: list them in requires()")
     if not task.complete():
         raise RuntimeError("the branch has run, and is not complete")
-    after = _stamps(outputs)
+    after = _stamps(outputs, branch.paths)
     unchanged = {name for name, stamp in before.items() if stamp and stamp == after.get(name)}
     anew = {Path(path) for path, old in links.items() if not os.fstat(old).st_nlink}
     return _pack(outputs, unchanged), [name for name in before if name not in after or _path(name, outputs) in anew]
@@ -203,9 +204,8 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
 
     def _run_branches(self) -> None:
         own = [task.output() for task in law.util.flatten(super().requires())] if self._reads_input else []
-        describe = functools.partial(
-            _Branch.of, also=_local(own), shared=_shared(self.task.get_branch_tasks().values())
-        )
+        whole = self.task.req_workflow(branches=()) if self.task.branches else self.task
+        describe = functools.partial(_Branch.of, also=_local(own), shared=_shared(whole.get_branch_tasks().values()))
         grid, errors = Executor(**{"name": self.task.task_family, **self.task.tess_options(), "check": False}), []
         grid._prelude = pickle.dumps(lawconfig.Configuration())
         try:

@@ -82,6 +82,8 @@ class Ledger:
             for record in map(os.fsdecode, records):
                 if record[0] == "!":
                     self.gap = f"a job's names were not all traced: {record[1:]}"
+                elif "/$ORIGIN/" in record:  # ROOT takes libraries' search paths, such as $ORIGIN/../src, as they stand
+                    continue
                 elif record[0] != "F" and self._theirs(record[1:]):
                     self._records.add((record[0], path := os.path.normpath(record[1:])))
                     if record[0] == "L":
@@ -108,6 +110,8 @@ class Ledger:
                 self._read()
                 self._expected = patterns
                 os.path.exists(_ANEW)
+        elif event == "open" and arguments[2] & (os.O_CREAT | os.O_ACCMODE) == os.O_CREAT | os.O_WRONLY:
+            self._looked("W", arguments[0])  # even if that fails, as for a log whose folder is only at home
         elif event in ("open", "os.mkdir") and not self._is_traced:
             self._looked("W" if event != "open" or arguments[2] & os.O_CREAT else "M", arguments[0])
         elif event in ("os.listdir", "os.scandir") and not isinstance(arguments[0], int):
