@@ -74,3 +74,15 @@ With 250 slots held to two cores, 11 jobs committed in 150 s with it and 35 with
 Other replays had overloaded the machine too. The trial shows no gain, so this is not in the product.
 
 On two cores, a program started 28 s after its binding at the median. So slow starts may matter more than lost leases, and a limit on each pilot's starts at once is the next thing to try.
+
+## Backing off for each job
+
+When a job had been replaced for a silence that its pilot proved to have lived through, the leader waited twice that silence the next time, up to 64 leases. The code is in [overload-backoff.patch](overload-backoff.patch).
+`night 14001 --scale 0.2 --data 0.25 --regions 6` was held to two cores for 120 s, on a machine whose other work shared those cores. The runs alternated.
+
+| Build | Jobs committed, of 1,535 | Attempts lost to silence |
+|---|---|---|
+| Without | 21 and 64 | 390 and 247 |
+| With | 38 and 47 | 308 and 339 |
+
+That shows no gain, so it is not in the product. It can help only from a job's second loss, and so short a trial has few of those. About a quarter of the lost attempts had been started by relays that heard no leader, and no attempt so far has held those back.

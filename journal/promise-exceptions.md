@@ -19,7 +19,7 @@ A program's work is safe only once the program has written its state and a serve
 | A starved machine | Needed | Stopping a program takes a core. A pilot without root has no timer that the kernel applies by itself, so it is late when its supervisor is. |
 | No server takes its saves for 5 minutes. | Needed | With nowhere to store, a job waits or works unsaved. One that waits is, at the reclaim, exactly where one that worked resumes. That a save can be too large for servers with room is bug 803, which is open. |
 | Both copies are lost, or out of reach. | Needed | More copies only raise the number that must go. A dead cache looks like a cut-off one, so the wait must end, and ending it when it equals the work at stake costs at most twice the best choice. If the caches return, the job now goes back to that save. |
-| The job is started on both sides of a cut. | Partly ended | Nothing crosses a cut, and its end is not known. But the lead was also lost once the cut was over, which was [bug 3610](bugs/3610-lead-lost-after-a-cut.md). |
+| The job is started on both sides of a cut. | Partly ended | Nothing crosses a cut, and its end is not known. But the lead was also lost once the cut was over, which was [bug 3610](bugs/3610-lead-lost-after-a-cut.md). What is left of it is [4431](bugs/4431-one-slot-for-two-saves.md). |
 | A finished piece's outputs are lost. | Needed | As for both copies of a save. |
 | A step's first 7.5 seconds | A choice | The next step could wait until the last is stored. A reclaim meanwhile would lose that last step all the same, so the job would resume from the same save, and every step would be slower. |
 | 20 minutes for a factory's steady machines | Needed | A batch system may never start them, which was [bug 1225](bugs/1225-rare-saver-waits.md). The job takes a steady machine as soon as one is idle. |

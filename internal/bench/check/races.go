@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"example.org/tess/internal/bench/history"
@@ -42,4 +43,14 @@ func line(attempts []history.Attempt) []history.Attempt {
 			return rival.ID == a.Races && (rival.Outcome == "" || a.BoundS <= rival.EndedS && a.EndedS <= rival.EndedS)
 		})
 	})
+}
+
+// behindFork is how much of the last racer's work the next lacked. It may go on from that instead of its rival's, which then runs on.
+func (j *job) behindFork(racer history.Attempt, e *history.Execution) float64 {
+	for _, a := range slices.Backward(j.last().Attempts) {
+		if last := j.execution(a.ID); racer.Races != "" && a.Races != "" && a.Piece == racer.Piece && a.BoundS < racer.BoundS && last != nil {
+			return max(0, reachedBy(last, racer.BoundS)-e.ResumedS)
+		}
+	}
+	return math.Inf(1)
 }

@@ -93,6 +93,7 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 			// A stale attempt may run on after the next is bound, even one that is passed over here; that is not lost to the reclaim.
 			staleS := n.staleFrom(j, before, attempts[beforeAt+1].BoundS)
 			lost := max(0, reachedBy(before, staleS)-e.ResumedS)
+			lost = min(lost, j.behindFork(a, e))
 			l.add(outcome, lost, e.FromS-before.ToS)
 			switch {
 			case lost <= before.Computes(n.saveWindow(j, before)):

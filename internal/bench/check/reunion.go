@@ -70,7 +70,7 @@ func (j *job) carriesOn(attempts []history.Attempt, ended history.Attempt, at fl
 		switch {
 		case e != nil && finished(a) && e.ToS <= at:
 			return nil, 0
-		case e == nil || a.ID == ended.ID || e.ToS <= at:
+		case e == nil || a.ID == ended.ID || e.ToS <= at || !a.Handout && a.Outcome != "" && a.EndedS <= at:
 		case best == nil || max(e.FromS, at) < max(best.FromS, at) || e.FromS <= at && reachedBy(e, at) > reached:
 			best, reached = e, max(reachedBy(e, at), e.ResumedS)
 		}

@@ -1,0 +1,11 @@
+# A grid that is far short of cores commits almost nothing
+
+**Found by** the developers, in a replay. **Open.**
+
+**How it shows.** On two cores, a replay of 200 slots committed 21 to 64 of 1,535 jobs in 120 s. Some 300 attempts were given up though their pilots lived.
+
+**Cause.** Leases run out, and the jobs start again, which adds to the load.
+
+**What was tried.** Longer leases, resting pilots, and a back-off for each job. [None showed a gain.](../overload.md)
+
+**Test.** `TestAPilotThatKeepsProvingAliveGetsALongerLease`, expected to fail. It shows only the lack of any back-off, since no test may measure speed.
