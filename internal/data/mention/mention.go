@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
@@ -24,6 +25,8 @@ const (
 	deepest    = 8         // archives within archives
 	largestZip = 256 << 20 // since one is read from its end, in memory
 	block      = 32 << 10
+	header     = 512
+	zipMark    = "PK\x03\x04"
 )
 
 // Find returns the set of the texts that a file holds.
@@ -60,10 +63,12 @@ type search struct {
 // A sieve looks at all that is written to it.
 type sieve struct {
 	*search
-	tail []byte
+	tail   []byte
+	binary bool
 }
 
 func (s *sieve) Write(p []byte) (int, error) {
+	s.binary = s.binary || bytes.IndexByte(p, 0) >= 0
 	seam := append(s.tail, p[:min(len(p), s.overlap)]...) //nolint:gocritic // the tail is replaced below
 	for _, text := range s.texts {
 		if bytes.Contains(p, []byte(text)) || bytes.Contains(seam, []byte(text)) {
@@ -79,12 +84,18 @@ func (s *sieve) Write(p []byte) (int, error) {
 
 // read searches a stream both as it is and unpacked. Only the stream's own errors are returned.
 func (s *search) read(stream io.Reader, depth int) error {
-	r := bufio.NewReaderSize(io.TeeReader(&source{ctx: s.ctx, file: stream}, &sieve{search: s}), block)
+	seen := &sieve{search: s}
+	r := bufio.NewReaderSize(io.TeeReader(&source{ctx: s.ctx, file: stream}, seen), block)
+	head, _ := r.Peek(header) // any error comes again below
+	script := bytes.HasPrefix(head, []byte("#!")) && !bytes.Contains(head, []byte(zipMark))
 	if depth > deepest || !s.unpack(r, depth+1) {
 		s.found[Sealed] = true
 	}
 	for {
 		if _, err := r.Discard(block); errors.Is(err, io.EOF) {
+			if script && seen.binary { // it unpacks itself
+				s.found[Sealed] = true
+			}
 			return nil
 		} else if err != nil {
 			return err
@@ -95,7 +106,7 @@ func (s *search) read(stream io.Reader, depth int) error {
 // unpack reports whether it has read all that any program could. What gzip, bzip2 and tar cannot read is
 // damaged, but the other formats have options that their libraries lack.
 func (s *search) unpack(r *bufio.Reader, depth int) bool {
-	const header, tarMark = 512, 257
+	const tarMark = 257
 	head, _ := r.Peek(header) // the caller meets any error again
 	begins := func(mark string) bool { return bytes.HasPrefix(head, []byte(mark)) }
 	switch {
@@ -113,14 +124,16 @@ func (s *search) unpack(r *bufio.Reader, depth int) bool {
 	case begins("\xfd7zXZ\x00"):
 		inner, err := xz.NewReader(r)
 		return err == nil && s.read(inner, depth) == nil
-	case begins("\x28\xb5\x2f\xfd"):
+	case begins("\x28\xb5\x2f\xfd"), len(head) > 3 && head[0]>>4 == 5 && string(head[1:4]) == "\x2a\x4d\x18": // or a frame to be skipped
 		inner, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1))
 		if err != nil {
 			return false
 		}
 		defer inner.Close()
 		return s.read(inner, depth) == nil
-	case bytes.Contains(head, []byte("PK\x03\x04")): // a line for the shell may come first
+	case slices.ContainsFunc([]string{"\x04\x22\x4d\x18", "\x5d\x00\x00", "LZIP", "7z\xbc\xaf", "\x1f\x9d", "\x89LZO", "Rar!", "hsqs"}, begins):
+		return false // lz4, lzma, lzip, 7-Zip, compress, lzop, RAR and SquashFS
+	case bytes.Contains(head, []byte(zipMark)): // a line for the shell may come first
 		return s.unzip(r, depth)
 	}
 	return true

@@ -41,6 +41,12 @@ func packed(t *testing.T, name string, data []byte) []byte {
 				io.Writer
 				io.Closer
 			}{member, archive}
+		case "run":
+			data = append([]byte("#!/bin/sh"+strings.Repeat("\n", header)), data...)
+			continue
+		case "skip":
+			data = append([]byte("\x50\x2a\x4d\x18\x00\x00\x00\x00"), data...)
+			continue
 		default:
 			continue
 		}
@@ -55,7 +61,7 @@ func packed(t *testing.T, name string, data []byte) []byte {
 
 func TestATextIsFoundHoweverItIsPacked(t *testing.T) {
 	text := []byte(strings.Repeat("x", block-3) + "needle" + strings.Repeat("y", 1000))
-	for _, name := range []string{"", "tar", "gz", "tar.gz", "tar.xz", "tar.zst", "pyz", "pyz.tar.gz", "gz.pyz"} {
+	for _, name := range []string{"", "tar", "gz", "tar.gz", "tar.xz", "tar.zst", "zst.skip", "pyz", "pyz.tar.gz", "gz.pyz"} {
 		file := packed(t, name, text)
 		for _, r := range []io.Reader{bytes.NewReader(file), iotest.OneByteReader(bytes.NewReader(file))} {
 			if found, err := Find(t.Context(), r, "needle", "absent"); err != nil || !maps.Equal(found, map[string]bool{"needle": true}) {
@@ -67,7 +73,7 @@ func TestATextIsFoundHoweverItIsPacked(t *testing.T) {
 
 func TestWhatCannotBeReadIsNotTakenToHoldNothing(t *testing.T) {
 	text := bytes.Repeat([]byte("some text"), 100)
-	for _, file := range [][]byte{packed(t, strings.Repeat("gz.", deepest+1), text), packed(t, "xz", text)[:30]} {
+	for _, file := range [][]byte{packed(t, strings.Repeat("gz.", deepest+1), text), packed(t, "xz", text)[:30], packed(t, "gz.run", text), packed(t, "pyz.run", text), []byte("LZIP")} {
 		if found, err := Find(t.Context(), bytes.NewReader(file), "needle"); err != nil || !found[Sealed] {
 			t.Errorf("found %v: %v", found, err)
 		}

@@ -19,7 +19,8 @@ for tool in sh cat sleep ls; do
 done
 echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16 TMPDIR=/scratch' > tree/.singularity.d/env/90-environment.sh
 apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .
-tar -C tree --exclude .singularity.d -cf bare.tar .; tar -C tree -cf partial.tar .`
+tar -C tree --exclude .singularity.d -cf bare.tar .; tar -C tree -cf partial.tar .
+echo 'export FROM_IMAGE=$TESS_JOB MINE=lost OMP_NUM_THREADS=16' >folder/.singularity.d/env/setup.sh; tar -C folder -cf late.tar .; rm folder/.singularity.d/env/setup.sh`
 
 func TestImagesWithRealApptainer(t *testing.T) {
 	apptainer, err := exec.LookPath("apptainer")
@@ -55,6 +56,11 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	told := shell("echo $FROM_IMAGE $MINE $TESS_JOB $TMPDIR")
 	told.Image, told.Program.Env = m.input("partial.tar", string(partial)), map[string]string{"MINE": "kept"}
 	m.run(told).gives(map[string]string{"stdout": "yes kept 3 /job/tmp\n"})
+	late, err := os.ReadFile(dir + "/late.tar")
+	must(t, err)
+	told = shell(`echo $FROM_IMAGE "$MINE" $OMP_NUM_THREADS`)
+	told.Image, told.Program.Env = m.input("late.tar", string(late)), map[string]string{"MINE": "it's $x `y`\n~", "NONE": ""}
+	m.run(told).gives(map[string]string{"stdout": "3 it's $x `y`\n~ 2\n", "stderr": ""})
 	for _, name := range []string{"image.sif", "image.tar"} {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		must(t, err)

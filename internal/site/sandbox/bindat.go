@@ -18,17 +18,22 @@ import (
 // bindAll binds each folder at the path that is its key, and lists those paths.
 func bindAll(plan []mount, who identity, folders map[string]string) (_ []mount, paths []string, err error) {
 	paths = slices.Sorted(maps.Keys(folders))
-	var bound []string
+	bound := map[string]string{} // each target's folder
 	for _, at := range paths {
+		before := slices.Clone(plan)
 		if plan, err = bindAt(plan, who, folders[at], at); err != nil {
 			return nil, nil, err
 		}
 		// The host's links may have led two paths together, and a user's folder is no place to make a mount point.
 		target := plan[len(plan)-1].Target
-		if slices.ContainsFunc(bound, func(other string) bool { return within(target, other) || within(other, target) }) {
+		if bound[target] == folders[at] {
+			plan = before
+			continue
+		}
+		if slices.ContainsFunc(slices.Collect(maps.Keys(bound)), func(other string) bool { return within(target, other) || within(other, target) }) {
 			return nil, nil, fmt.Errorf("cannot show software at %s: on this machine that overlaps its other folder", at)
 		}
-		bound = append(bound, target)
+		bound[target] = folders[at]
 	}
 	return plan, paths, nil
 }
@@ -58,6 +63,7 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 	}
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })
 	if above != "" {
+		plan = slices.DeleteFunc(plan, func(m mount) bool { return m.Kind == symlink && within(target, m.Target) }) // which leads nowhere on the host
 		var err error
 		if plan, err = rebuild(plan, who, above, mount{Source: above, Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
 			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)

@@ -30,6 +30,9 @@ const Repositories = "/cvmfs/"
 // lentLibraries is the folder that Apptainer adds to an image's or a task's LD_LIBRARY_PATH.
 const lentLibraries = "/.singularity.d/libs"
 
+// prefix marks a variable for Apptainer to set in the image.
+const prefix = "APPTAINERENV_"
+
 // A Launcher has Apptainer run a job's programs in its image.
 type Launcher struct {
 	Apptainer string // the program's full path
@@ -62,16 +65,17 @@ func (l Launcher) Wrap(box *workdir.Box, cmd sandbox.Command) (sandbox.Command, 
 		}
 		args = append(args, "--bind", path)
 	}
-	scripts, err := l.completeScripts(box)
+	if l.Binding.GetNeeds().WantsGPUs() && isVacant(l.Root, scriptFolder+"/"+baseScript) { // a plain tree sets no variables
+		cmd.Env = append([]string{"LD_LIBRARY_PATH=" + lentLibraries}, cmd.Env...)
+	}
+	env := l.imageEnv(box, cmd)
+	scripts, err := l.completeScripts(box, env)
 	if err != nil {
 		return cmd, err
 	} else if scripts != "" {
 		args = append(args, "--bind", box.Inside(scripts)+":"+scriptFolder)
 	}
-	if l.Binding.GetNeeds().WantsGPUs() && (scripts != "" || isVacant(l.Root, scriptFolder)) { // a plain tree sets no variables
-		cmd.Env = append([]string{"LD_LIBRARY_PATH=" + lentLibraries}, cmd.Env...)
-	}
-	cmd.Env = append(slices.Clone(cmd.Env), l.imageEnv(box, cmd)...)
+	cmd.Env = slices.Concat(cmd.Env, env)
 	cmd.Args, cmd.Contained = slices.Concat(args, []string{image}, cmd.Args), true
 	return cmd, nil
 }
@@ -108,7 +112,6 @@ func isShellFunction(name string) bool { return strings.HasPrefix(name, "BASH_FU
 // imageEnv repeats a command's variables in the way that makes them win over the image's. The image's PATH
 // stays, behind the software's, unless the task has its own. So does a count of threads that the task has set to nothing.
 func (l Launcher) imageEnv(box *workdir.Box, cmd sandbox.Command) (env []string) {
-	const prefix = "APPTAINERENV_"
 	var search string
 	env = []string{prefix + "TMPDIR=" + box.Temp()}
 	for _, setting := range cmd.Env {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"example.org/tess/internal/site/job/local"
@@ -15,14 +16,15 @@ import (
 	"example.org/tess/internal/site/trace"
 )
 
-// If an image has a folder of scripts that set its variables, Apptainer sets the caller's only after the one of this name.
+// If an image has a folder of scripts that set its variables, Apptainer sets the caller's only after baseScript.
 const (
 	scriptFolder = "/.singularity.d/env"
 	baseScript   = "99-base.sh"
+	pathScript   = "99-runtimevars.sh" // which is Apptainer's too
 )
 
-// completeScripts returns a copy of that folder with such a script, if the image has the folder and lacks the script.
-func (l Launcher) completeScripts(box *workdir.Box) (dir string, _ error) {
+// completeScripts returns a copy of that folder with which the caller's variables would win, if they would not with the image's.
+func (l Launcher) completeScripts(box *workdir.Box, env []string) (dir string, _ error) {
 	root, err := os.OpenRoot(l.Root)
 	if err != nil {
 		return "", nil //nolint:nilerr // Apptainer says what is wrong with such an image
@@ -33,12 +35,13 @@ func (l Launcher) completeScripts(box *workdir.Box) (dir string, _ error) {
 		return "", unlessAbsent(err)
 	}
 	defer scripts.Close()
-	if _, err := scripts.Lstat(baseScript); !errors.Is(err, fs.ErrNotExist) {
+	entries, err := fs.ReadDir(scripts.FS(), ".")
+	added := missingScripts(entries, env)
+	if err != nil || len(added) == 0 {
 		return "", err
 	}
 	dir = filepath.Join(box.Inputs(), "image-scripts")
-	entries, err := fs.ReadDir(scripts.FS(), ".")
-	if err := cmp.Or(err, os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
+	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
 		return "", err
 	}
 	for _, e := range entries {
@@ -46,8 +49,32 @@ func (l Launcher) completeScripts(box *workdir.Box) (dir string, _ error) {
 			return "", err
 		}
 	}
-	_, err = local.Download(filepath.Join(dir, baseScript), func(io.Writer) error { return nil })
-	return dir, err
+	for name, text := range added {
+		if err := writeScript(filepath.Join(dir, name), strings.NewReader(text)); err != nil {
+			return "", err
+		}
+	}
+	return dir, nil
+}
+
+// missingScripts has a baseScript if there is none, and one that sets the variables again if others come after that.
+func missingScripts(entries []fs.DirEntry, env []string) map[string]string {
+	added, last := map[string]string{baseScript: ""}, baseScript
+	for _, e := range entries {
+		if delete(added, e.Name()); strings.HasSuffix(e.Name(), ".sh") && e.Name() != pathScript {
+			last = max(last, e.Name())
+		}
+	}
+	for _, setting := range env {
+		name, value, _ := strings.Cut(strings.TrimPrefix(setting, prefix), "=")
+		if last != baseScript && name != "PREPEND_PATH" && name != "APPEND_PATH" {
+			if name == "LD_LIBRARY_PATH" && value != "" {
+				value += ":" + lentLibraries
+			}
+			added[last+"z.sh"] += "export " + name + "='" + strings.ReplaceAll(value, "'", `'"'"'`) + "'\n" // Apptainer's own shell would keep a backslash
+		}
+	}
+	return added
 }
 
 // unlessAbsent keeps only the errors that are the machine's.
@@ -70,7 +97,11 @@ func copyScript(scripts *os.Root, e fs.DirEntry, to string) error {
 		return err
 	}
 	defer from.Close()
-	_, err = local.Download(to, func(w io.Writer) error {
+	return writeScript(to, from)
+}
+
+func writeScript(to string, from io.Reader) error {
+	_, err := local.Download(to, func(w io.Writer) error {
 		_, err := io.Copy(w, from)
 		return err
 	})

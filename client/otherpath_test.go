@@ -1,0 +1,23 @@
+package client
+
+import (
+	"cmp"
+	"os"
+	"testing"
+
+	"example.org/tess/internal/platform/bugtest"
+)
+
+func TestSoftwareThatNamesAPathThroughAnotherLink(t *testing.T) {
+	dir := t.TempDir()
+	tools, built := dir+"/disk/tools", dir+"/work/tools"
+	made := cmp.Or(os.MkdirAll(tools, 0o755), os.Symlink("disk", dir+"/work"), os.WriteFile(tools+"/tell", []byte("cat "+built+"/cut"), 0o644))
+	all, info, err := readSoftware(t.Context(), tools, SoftwareOptions{})
+	if err = cmp.Or(made, err); err == nil {
+		_, err = all.searchSoftware(t.Context(), tools, info)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	bugtest.Shows(t, info.GetOtherPath() != built, "4463: jobs do not see it where it was built", info)
+}

@@ -1,0 +1,37 @@
+package job
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
+)
+
+func TestSoftwareHasBothItsPathsWhateverTheSiteShowsOfThem(t *testing.T) {
+	for _, link := range []string{"a", "z"} { // paths are bound in order
+		for _, layout := range []string{
+			"mkdir -p data/tools; ln -s data $1", "mkdir -p data/tools; ln -s $PWD/data $1", "mkdir data; ln -s data $1", "ln -s data $1",
+			"mkdir -p data/tools $1; ln -s ../data/tools $1", "mkdir -p data $1; ln -s ../data/tools $1", "true",
+		} {
+			t.Run("", func(t *testing.T) {
+				site := t.TempDir()
+				made := exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"; umask 22; `+layout, site, link).Run()
+				must(t, cmp.Or(made, os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
+				m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+				if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
+					t.Skip(err)
+				}
+				typed, other := site+"/"+link+"/tools", site+"/data/tools"
+				b := shell("cat $1/f $2/f", typed, other)
+				b.Software = &api.Shown{Path: typed, OtherPath: other, Tree: m.tree(map[string]string{"f": "x"})}
+				if o := m.run(b); o.files["stdout"] != "xx" {
+					t.Errorf("after %q for %s: %s", layout, link, o.GetReason())
+				}
+			})
+		}
+	}
+}
