@@ -68,8 +68,20 @@ func TestAMirrorThatWasDownAtFirstIsComparedWhenItIsBack(t *testing.T) {
 	g.Kill("origin-0")
 	g.add("--from", mirror+"/list")
 	got := g.Run("cat", "--region", "r0", "d", "run/f")
+	task := g.skim("d")
+	merged := g.Run("merge", task, "--wait", "--output", "skim.txt", "--", "sh", "-c", "cat {parts} >{output}")
+	other := g.Run("submit", "--wait", "--", "true")
 	g.check(g.Start("origin-0"))
 	g.awaitProblem("run/f")
+	g.Eventually("its result to be refused", func() bool {
+		_, said, code := g.Try("get", task, t.TempDir())
+		return code == 1 && strings.Contains(said, "origin-0 has other bytes")
+	})
+	g.refuses("origin-0 has other bytes", "get", merged, "merged")
+	g.Run("get", merged, "merged", "--allow-equal-inputs")
+	g.Run("get", other, "other")
+	g.Write(g.Archive, "run/f", []byte("goof")) // as if that had been the rotten one
+	g.Eventually("its result to be given", func() bool { _, _, code := g.Try("get", task, t.TempDir()); return code == 0 })
 	t.Run("first read", func(t *testing.T) {
 		bugtest.Shows(t, got == "goof", "3216: a rotten copy is believed while its mirror has been down since the list was added", got)
 	})

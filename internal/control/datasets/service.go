@@ -40,7 +40,8 @@ type Live interface {
 // A Service serves datasets to users, and the origins' questions about each other's copies.
 type Service struct {
 	Config
-	origins *http.Client
+	origins  *http.Client
+	disputed sync.Map // by auditedCopy: the path of one that this leader has found unlike the copy that was read
 
 	rights sync.RWMutex // keeps a share from coming between a look at who owns or reads a name, and the command that rests on it
 }

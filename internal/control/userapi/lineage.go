@@ -28,17 +28,17 @@ const (
 
 // lineageReader gathers the lineage of some tasks, with each task in it once.
 type lineageReader struct {
-	r          pebble.Reader
-	lineage    *api.Lineage
-	tasks      map[uint64]bool
-	left       map[string]bool
-	bytes      int // of what is left out
-	equalBytes int
-	readsBytes int
-	hasReads   map[uint64]bool
-	shown      bool   // it is for an answer, which has no reads
-	unfinished uint64 // a task whose failed jobs are yet to be retried, and not left out
-	brief      bool   // do not compare the tasks' own inputs, which reads all their jobs
+	r            pebble.Reader
+	lineage      *api.Lineage
+	tasks        map[uint64]bool
+	left         map[string]bool
+	bytes        int // of what is left out
+	equalBytes   int
+	readsBytes   int
+	hasReads     map[uint64]bool
+	withoutReads bool   // which take another pass over their jobs
+	unfinished   uint64 // a task whose failed jobs are yet to be retried, and not left out
+	brief        bool   // do not compare the tasks' own inputs, which reads all their jobs
 }
 
 func newLineageReader(r pebble.Reader) *lineageReader {
@@ -118,7 +118,7 @@ func (l *lineageReader) read(task uint64) error {
 		}
 		l.noteEqual(equal)
 	}
-	if !l.shown {
+	if !l.withoutReads {
 		reads, err := readsOf(chain)
 		if err != nil {
 			return err

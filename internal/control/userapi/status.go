@@ -138,11 +138,15 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 			resp.BundleCapability, resp.Stores = svc.front.GrantRead(ctx, b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
 		lineage := newLineageReader(r)
-		lineage.shown, lineage.brief = true, !req.GetCompareInputs()
+		lineage.brief = !req.GetCompareInputs()
+		lineage.withoutReads = lineage.brief || !svc.Datasets.HasDisputes()
 		if status.GetState() != queue.Done {
 			lineage.unfinished = req.GetTask()
 		}
 		all, err := lineage.readAll([]uint64{req.GetTask()})
+		if err == nil && !lineage.withoutReads {
+			err = svc.Datasets.CheckUndisputed(all.GetReads())
+		}
 		resp.Lineage, equal = visible(ctx, r, all, status.GetUser()), all.GetEqualInputs()
 		return resp, err
 	})
