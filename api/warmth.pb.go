@@ -757,6 +757,7 @@ type Unavailable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	PutOff        bool                   `protobuf:"varint,3,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"` // in failing: an origin has answered, again and again, that it cannot send the file for now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +804,13 @@ func (x *Unavailable) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Unavailable) GetPutOff() bool {
+	if x != nil {
+		return x.PutOff
+	}
+	return false
 }
 
 type TellResponse struct {
@@ -1246,10 +1254,11 @@ const file_api_warmth_proto_rawDesc = "" +
 	"roundTripS\x12)\n" +
 	"\x11serve_bytes_per_s\x18\x14 \x01(\x01R\x0eserveBytesPerS\x12\x1d\n" +
 	"\n" +
-	"serve_load\x18\x15 \x01(\x01R\tserveLoad\"9\n" +
+	"serve_load\x18\x15 \x01(\x01R\tserveLoad\"R\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8a\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
+	"\aput_off\x18\x03 \x01(\bR\x06putOff\"\x8a\x01\n" +
 	"\fTellResponse\x12#\n" +
 	"\rneed_snapshot\x18\x01 \x01(\bR\fneedSnapshot\x12\x18\n" +
 	"\bretained\x18\x02 \x03(\x04R\x06spared\x12\x1a\n" +

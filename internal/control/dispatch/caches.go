@@ -129,6 +129,7 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 		}
 	}
 	cs.sched.SetDelayed(c.name, req.GetDelayed())
+	cs.sched.PutOff(c.name, req.PutOff())
 	c.failing = req.GetFailing()
 	if stats := req.GetStats(); stats != nil {
 		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes(), RoundTrip: stats.GetRoundTripS()}

@@ -77,6 +77,7 @@ type cacheScheduler interface {
 	Measured(selection uint64, bytes, of int64)
 	SetDelayed(cache string, files []uint64)
 	FetchStalled() bool
+	PutOff(cache string, files []uint64)
 	SetTraffic(cache string, t schedule.Traffic)
 	SetServing(cache string, rate float64)
 	RecallStaged(region string, in schedule.Input, came schedule.Held, age float64)

@@ -127,6 +127,13 @@ func (s *Scheduler) SetDelayed(cacheName string, files []uint64) {
 	}
 }
 
+// PutOff takes files that a declared cache has asked for, and that their origin says it cannot send for now.
+func (s *Scheduler) PutOff(cacheName string, files []uint64) {
+	if c := s.state.Caches[cacheName]; c != nil {
+		s.stager.PutOff(c.Region, files)
+	}
+}
+
 // Uploaded counts the bytes of an output that has left a region.
 func (s *Scheduler) Uploaded(region string, bytes int64) {
 	s.stager.Uploaded(s.state.Region(region), bytes)

@@ -151,6 +151,37 @@ func TestFilesOnTapeHoldUpNoOtherUser(t *testing.T) {
 	}
 }
 
+func TestFilesThatAnOriginPutsOffKeepNoRoomAndHoldUpNobody(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a")
+	g.join(Machine{Resources: Resources{Cores: 10}, Region: "a"})
+	var jobs []Job
+	for f := range uint64(50) {
+		jobs = append(jobs, many(10, reading(f))...)
+	}
+	g.submit(Task{User: "closed"}, jobs...)
+	g.pass(2)
+	g.submit(Task{User: "closed"}, many(30, reading(100))...)
+	g.submit(Task{User: "open"}, many(30, reading(101))...)
+	orders := map[uint64]int{}
+	for range 10 * int(lease) {
+		ordered := g.ordered("a")
+		g.PutOff("a", slices.DeleteFunc(slices.Clone(ordered), func(f uint64) bool { return f >= 100 }))
+		for _, f := range ordered {
+			if orders[f]++; f >= 100 {
+				g.SetWarmth("a", f, ^uint64(0))
+			}
+		}
+		if kept := g.state.Caches["a"].Ordered; kept > 2*gib {
+			t.Fatalf("files that were put off keep %d bytes of the cache", kept)
+		}
+		g.pass(1)
+	}
+	if orders[100] != 1 || orders[101] != 1 || orders[25] < 2 {
+		t.Errorf("the files were ordered so often: %v", orders)
+	}
+}
+
 func TestMirrorsHaveACapOnlyIfEachHas(t *testing.T) {
 	for second, want := range map[float64]string{gib: "1 [] b", 0: "1 []"} {
 		g := newRig(t, Config{Links: links(), Egress: map[string]float64{"x": gib, "y": second}})

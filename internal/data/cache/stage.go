@@ -57,6 +57,7 @@ type order struct {
 	notBefore time.Time
 	tries     tries
 	failure   error // of its last pass
+	putOff    bool
 	// An order by column has the first until its first pass, and then the second, unless the file is to be staged whole after all.
 	unlocated []*api.Selection
 	ranges    rootfile.Ranges
@@ -310,6 +311,15 @@ func (s *stager) setDelayed(file uint64, delayed bool) {
 	}
 }
 
+// putOff records that an origin keeps answering that it cannot send a file.
+func (s *stager) putOff(file uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.queue {
+		o.putOff = o.putOff || o.GetFile().GetId() == file
+	}
+}
+
 func (s *stager) delayedFiles() []uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -323,7 +333,7 @@ func (s *stager) failing() (failing []*api.Unavailable) {
 	defer s.mu.Unlock()
 	for _, o := range s.queue {
 		if o.failure != nil && len(failing) < most {
-			failing = append(failing, &api.Unavailable{File: o.GetFile().GetId(), Reason: api.Text(o.failure.Error())})
+			failing = append(failing, &api.Unavailable{File: o.GetFile().GetId(), Reason: api.Text(o.failure.Error()), PutOff: o.putOff})
 		}
 	}
 	return failing

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -21,14 +22,14 @@ func TestFilesThatAnOriginPutsOffMakeWayForOthers(t *testing.T) {
 	})
 	p.stage(content.AllParts, append(closed, sound)...)
 	waittest.Until(t, "the sound file", p.knows(sound, content.AllParts))
-	delayed := func(want int) func() bool {
-		return func() bool { return len(r.caches["c0"].stager.delayedFiles()) == want }
+	putOff := func(want int) func() bool {
+		return func() bool { return len((&api.TellRequest{Failing: r.caches["c0"].stager.failing()}).PutOff()) == want }
 	}
-	waittest.Until(t, "the others to leave the link", delayed(len(closed)))
+	waittest.Until(t, "the others to leave the link", putOff(len(closed)))
 
 	r.origins[0].answer(r.honest)
 	for _, f := range closed {
 		waittest.Until(t, "a file that has been opened", p.knows(f, content.AllParts))
 	}
-	waittest.Until(t, "none to be delayed", delayed(0))
+	waittest.Until(t, "none to be put off", putOff(0))
 }

@@ -52,7 +52,8 @@ func (c *Cache) tell(ctx context.Context) error {
 		}
 		more := c.Blocks.Changes(req, tellPage)
 		req.Partial, req.Stats = more && (reset || last.GetPartial()), c.stats()
-		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable())+len(req.GetMeasured()) > 0 || !slices.Equal(req.GetDelayed(), last.GetDelayed())
+		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable())+len(req.GetMeasured()) > 0 || !slices.Equal(req.GetDelayed(), last.GetDelayed()) ||
+			!slices.Equal(req.PutOff(), last.PutOff())
 		quiet := time.Since(told)
 		if c.tellNow.Swap(false) || news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
 			resp := persist(ctx, c, 0, leader.Tell, api.Sendable(req))

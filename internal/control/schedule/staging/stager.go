@@ -16,18 +16,21 @@ type Stager struct {
 	unranked          []*state.File // to be ranked before it does
 	active            []*state.File // those with readers, runs or orders, or whose ranks may be wrong
 	sources           []*state.Source
-	metered           float64 // when the paths last were
-	round             uint64  // of the sweep
-	stamp             uint32  // marks the files that one pass has seen
-	evicting          bool    // some region may have lost a file that it had from an origin
-	fresh, freshSoFar float64 // bytes that jobs wait for and no region has had, by the last round and by this one
+	resting           map[uint64]float64 // files that were put off, and until when they are not ordered
+	metered           float64            // when the paths last were
+	round             uint64             // of the sweep
+	stamp             uint32             // marks the files that one pass has seen
+	evicting          bool               // some region may have lost a file that it had from an origin
+	fresh, freshSoFar float64            // bytes that jobs wait for and no region has had, by the last round and by this one
 	costs             []balance.Cost
 	tallies           []tally
 	owners            map[copyOf]*state.Cache // that keeper has looked up since the last orders
 }
 
 // New returns a stager for a grid.
-func New(g *state.Grid) *Stager { return &Stager{Grid: g, owners: map[copyOf]*state.Cache{}} }
+func New(g *state.Grid) *Stager {
+	return &Stager{Grid: g, owners: map[copyOf]*state.Cache{}, resting: map[uint64]float64{}}
+}
 
 // Admitted takes a job that has entered the window.
 func (p *Stager) Admitted(j *state.Job) {

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/spec"
@@ -132,6 +133,7 @@ func (p *Stager) watch(r *state.Region) {
 		return
 	}
 	r.WatchAt = p.Now + p.lookahead(r)/4
+	maps.DeleteFunc(p.resting, func(_ uint64, until float64) bool { return until <= p.Now })
 	for _, t := range slices.Clone(r.Stalled) {
 		if unwanted(t) || t.Delayed == nil && p.Now-t.Moved > 10*max(p.Config.Lease, patience(t)) || p.replaceable(t) {
 			p.withdraw(t)
@@ -144,7 +146,27 @@ const maxDelayed = 1000
 
 // orderable reports whether f may be asked for, given how many files its first reader's user awaits from slow archives.
 func (p *Stager) orderable(f *state.File, want state.Want) bool {
-	return len(f.Readers) == 0 || f.Readers[0].Job.Task.Owner.Delayed < maxDelayed || f.Copied(want)
+	until, rests := p.resting[f.ID]
+	return (!rests || until <= p.Now) && (len(f.Readers) == 0 || f.Readers[0].Job.Task.Owner.Delayed < maxDelayed) || f.Copied(want)
+}
+
+// PutOff takes orders that their origin cannot fill for now off the link. A few stay with the caches, which keep trying them and say why they fail.
+// The rest give back their room, and are ordered again later.
+func (p *Stager) PutOff(r *state.Region, files []uint64) {
+	for _, id := range files {
+		at := slices.IndexFunc(r.Transfers, func(t *state.Transfer) bool { return t.File.ID == id })
+		if at < 0 {
+			continue
+		}
+		t := r.Transfers[at]
+		r.Path(t.From).Candidates.Floor = 0
+		if r.Path(t.From).Stuck < MaxStuck/4 {
+			p.setState(t, true, nil)
+			continue
+		}
+		p.resting[id], t.File.Staged = p.Now+p.Config.Lease/4, len(t.File.Held) > 0
+		p.withdraw(t)
+	}
 }
 
 // SetDelayed takes the files that c has asked for, and whose archive has yet to begin sending.
