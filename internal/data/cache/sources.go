@@ -210,8 +210,8 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 			return c.whenReady(c.fetchNearby, u, server, f, last, r, deliver)
 		}
 		err := c.whenReady(c.cross, u, server, f, last, r, deliver)
-		if u == c.origins && r.failures >= stubborn && content.PutOff(err) {
-			c.stager.putOff(f.ID)
+		if u == c.origins && content.PutOff(err) {
+			c.stager.putOff(f.ID, r.failures)
 		}
 		return err
 	})

@@ -311,12 +311,13 @@ func (s *stager) setDelayed(file uint64, delayed bool) {
 	}
 }
 
-// putOff records that an origin keeps answering that it cannot send a file.
-func (s *stager) putOff(file uint64) {
+// putOff records that an origin has answered that it cannot send a file, which is thus not on its way from tape.
+func (s *stager) putOff(file uint64, failures int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	delete(s.delayed, file)
 	for _, o := range s.queue {
-		o.putOff = o.putOff || o.GetFile().GetId() == file
+		o.putOff = o.putOff || failures >= stubborn && o.GetFile().GetId() == file
 	}
 }
 

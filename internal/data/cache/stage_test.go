@@ -26,6 +26,8 @@ func TestFilesThatAnOriginPutsOffMakeWayForOthers(t *testing.T) {
 		return func() bool { return len((&api.TellRequest{Failing: r.caches["c0"].stager.failing()}).PutOff()) == want }
 	}
 	waittest.Until(t, "the others to leave the link", putOff(len(closed)))
+	r.caches["c0"].stager.setDelayed(closed[0].entry.GetId(), true)
+	waittest.Until(t, "a refusal to end a delay", func() bool { return len(r.caches["c0"].stager.delayedFiles()) == 0 })
 
 	r.origins[0].answer(r.honest)
 	for _, f := range closed {
