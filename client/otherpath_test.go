@@ -21,3 +21,14 @@ func TestSoftwareThatNamesAPathThroughAnotherLink(t *testing.T) {
 	}
 	bugtest.Shows(t, info.GetOtherPath() != built, "4463: jobs do not see it where it was built", info)
 }
+
+func TestSoftwareThatLinksToASiteIsNotAllSearched(t *testing.T) {
+	for to, want := range map[string]bool{t.TempDir(): true, "/site/generate": true, "tool": false, "/usr/bin/env": false} {
+		dir := t.TempDir()
+		made := cmp.Or(os.WriteFile(dir+"/tool", nil, 0o644), os.Symlink(to, dir+"/link"))
+		all, info, err := readSoftware(t.Context(), dir, SoftwareOptions{Links: KeepLinks})
+		if err := cmp.Or(made, err); err != nil || all.linksToSite(info) != want {
+			t.Errorf("a link to %s must give %t: %v", to, want, err)
+		}
+	}
+}

@@ -40,6 +40,9 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 	if err != nil {
 		return nil, err
 	}
+	if t.linksToSite(info) {
+		delete(mentions, api.Searched)
+	}
 	info.Name, info.Private = name, o.Private
 	added := &AddedSoftware{}
 	s := &sending{Client: c, private: o.Private, progress: o.Progress}
@@ -116,6 +119,24 @@ func (t *tree) searchSoftware(ctx context.Context, dir string, info *api.Softwar
 		delete(found, other)
 	}
 	return found, err
+}
+
+// linksToSite reports whether software has a link to a site's own folders, whose programs nobody can search.
+func (t *tree) linksToSite(info *api.SoftwareInfo) bool {
+	l := linker{tree: t, info: info}
+	for _, e := range t.sorted() {
+		if e.GetKind() != filetree.Entry_KIND_LINK {
+			continue
+		}
+		to := string(e.GetTarget())
+		if !filepath.IsAbs(to) {
+			to = filepath.Join(l.shownAt(e.Path()), "..", to)
+		}
+		if _, inside := l.nameAt(to); !inside && !machinesOwn(to) {
+			return true
+		}
+	}
+	return false
 }
 
 func softwareLimits() filetree.Limits {

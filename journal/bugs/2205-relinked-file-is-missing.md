@@ -16,4 +16,4 @@
 
 **Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.
 
-**Untraced runs.** A few folders, such as the top of `/etc`, are still rebuilt. After an untraced run the pilot now compares their names with those from before, and discards the run if there is a new one (`TestAnUntracedRunThatMissesWhatTheHostHasAddedIsNotKept`). At first it did so only in a job's first three attempts, so a later one could still miss a name. It now does so in all (`TestALateUntracedAttemptThatMissesWhatTheHostHasAddedIsNotKept`). The cost is that an untraced job fails, naming the folder, if that gains a name during each of its runs and no other machine takes it.
+**Untraced runs.** A few folders, such as the top of `/etc`, are still rebuilt. After an untraced run the pilot now compares their names with those from before, and discards the run if there is a new one (`TestAnUntracedRunThatMissesWhatTheHostHasAddedIsNotKept`). For `/etc` it does so in every attempt. To do the same for the folder above a job's software [failed sound work](4464-busy-folder-failed-untraced-jobs.md), so that is checked only in the first three, and a later attempt can still miss a name there. Beside such a folder a job may run four times.

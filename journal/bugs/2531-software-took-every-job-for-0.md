@@ -8,7 +8,7 @@
 
 **Fix.** `tess software add` searches too. A job is told its number, and reuses only jobs of that number, unless its software is known not to name it. An image is compressed, so its jobs are always told.
 
-The pilot searches those of the site's files that a run has looked up, but for files over 64 MiB that are not programs. If one names the number, the step runs again with it, and the job is never reused. An untraced job beside a `--mount` is always told.
+The pilot searches those of the site's files that a run has opened, but for files over 64 MiB that are not programs. If one names the number, the step runs again with it, and the job is never reused. An untraced job beside a `--mount` is always told.
 
 **Still open.** A name that a program builds as it runs is not found. No system call shows that a variable is read. To tell every job its number would make a later task reuse another number's result in silence, where most languages now fail on the withheld text. To reuse only jobs of the same number would break the promise that files may fall into other jobs.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -23,8 +24,7 @@ func (r record) checkNumber() error {
 	if !a.plan.WithholdsJob() {
 		return nil
 	}
-	names, _ := a.box.SiteLookups()
-	for _, name := range names {
+	for _, name := range a.box.SiteOpened() {
 		if _, done := a.reusing.searched.LoadOrStore(name, true); done {
 			continue
 		}
@@ -56,8 +56,8 @@ func (s *searched) namesJob(ctx context.Context, path string) bool {
 		return isMachines(err) || info.Mode()&0o111 != 0
 	}
 	defer f.Close()
-	var mark [4]byte
-	if _, err := f.ReadAt(mark[:], 0); err == nil && info.Size() > largestScript && string(mark[:]) != "\x7fELF" {
+	var mark [2]byte
+	if _, err := f.ReadAt(mark[:], 0); err == nil && info.Size() > largestScript && !slices.Contains([]string{"\x7fE", "PK", "#!"}, string(mark[:])) { // ELF, zip or script
 		return false
 	}
 	found, err := mention.Find(ctx, f, api.JobVariable, api.StepVariable)

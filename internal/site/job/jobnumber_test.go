@@ -36,8 +36,12 @@ func TestASitesProgramIsToldItsJobsNumberWithReuse(t *testing.T) {
 			t.Errorf("%s: it printed %q, and reports %v", name, o.files["stdout"], o.Report)
 		}
 	}
-	if o := run("plain", shell("echo 1")); !o.GetUsage().GetVetted() {
+	if o := run("plain", shell("ls -l "+site)); !o.GetUsage().GetVetted() {
 		t.Errorf("a program that does not name the number reports %v", o.Report)
+	}
+	must(t, os.WriteFile(site+"/direct", []byte("#!/bin/sh\necho $TESS_JOB"), 0o755))
+	if got := run("starts", shell("cd "+site+"; sh direct")).files["stdout"]; got != "3\n" {
+		t.Errorf("a program that another starts printed %q", got)
 	}
 	got := run("builds", shell(`printenv TESS_"JOB"`)).files["stdout"]
 	bugtest.Shows(t, got != "3\n", "2531: a program that builds the name is not told the number", got)

@@ -33,7 +33,7 @@ func TestAnUntracedRunWhoseChildIsKilled(t *testing.T) {
 	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "201: the run is kept", o.Report)
 }
 
-func TestALateUntracedAttemptThatMissesWhatTheHostHasAddedIsNotKept(t *testing.T) {
+func TestALateUntracedAttemptThatMissesWhatTheHostHasAdded(t *testing.T) {
 	site := t.TempDir()
 	must(t, cmp.Or(os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
 	m := newMachine(t, untraced, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
@@ -43,5 +43,5 @@ func TestALateUntracedAttemptThatMissesWhatTheHostHasAddedIsNotKept(t *testing.T
 	b := shell(pause+`[ ! -e $1/new ]`, site)
 	b.Id.Attempt, b.Software = 4, &api.Shown{Path: site + "/tools", Tree: m.tree(map[string]string{"tool": "t"})}
 	o := m.runDisturbed(b, Options{}, func(*Attempt) { must(t, os.WriteFile(site+"/new", nil, 0o644)) })
-	o.ends(machineAtFault, "after the job's sandbox was built")
+	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "2205: the run is kept", o.Report)
 }

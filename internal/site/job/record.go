@@ -96,13 +96,16 @@ func (r record) check(failed bool) error {
 		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.checkNumber(), r.leftRead(failed))
 }
 
-// missedNames fails an untraced run if its sandbox lacks a name that the machine has gained.
+// missedNames fails an untraced run if its sandbox lacks a name that the machine has gained. The folder above its software
+// may gain names all the time, so after a few attempts a job does with that one as it was when the sandbox was built.
 func (r record) missedNames() error {
-	box := r.a.box
+	const few = 3
+	box, id := r.a.box, r.a.b.GetId()
+	early := cmp.Or(uint32(id.GetHandout()), id.GetAttempt()) <= few // a handout goes by its ticket's number
 	if box.Traces() {
 		return nil
 	}
-	_, err := unlessSilent(r.a.setup, "the folders that it shows to jobs", func() (bool, error) { return true, box.Gained() }, nil)
+	_, err := unlessSilent(r.a.setup, "the folders that it shows to jobs", func() (bool, error) { return true, box.Gained(early) }, nil)
 	return err
 }
 

@@ -61,9 +61,13 @@ func namesOfRebuilt(plan []mount) map[string][]string {
 }
 
 // Gained fails if the host has added a name to such a folder, which a program that was not traced may have missed. The sandbox is then outdated.
-func (c *Sandbox) Gained() error {
+// Unless all is set, it looks only at the machine's settings.
+func (c *Sandbox) Gained(all bool) error {
 	b := &c.bound
 	for dir, before := range b.rebuilt {
+		if !all && !within(dir, settings) {
+			continue
+		}
 		now, _ := firstNames(dir, -1) // one that has gone has gained nothing
 		if added := slices.DeleteFunc(now, func(name string) bool { return slices.Contains(before, name) }); len(added) > 0 {
 			b.mu.Lock()
