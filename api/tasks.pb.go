@@ -4039,7 +4039,7 @@ type Dataset struct {
 	Group         string                 `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                             // whose members may do all that the owner may
 	SharedWith    []string               `protobuf:"bytes,31,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"` // further groups that may read it
 	ReadBy        []string               `protobuf:"bytes,32,rep,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`             // only in answers to adding and showing: further groups that read it because they are its makers'
-	Samples       []string               `protobuf:"bytes,33,rep,name=samples,proto3" json:"samples,omitempty"`                         // only in those answers: the datasets that its outputs come from, if it keeps several apart
+	Samples       []string               `protobuf:"bytes,33,rep,name=samples,proto3" json:"samples,omitempty"`                         // only in those answers: the datasets that its outputs come from, which it keeps apart
 	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -101,6 +101,9 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 		if !ok || !kept && slices.Contains(unchanged, setting) || slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) || strings.HasPrefix(name, "CONDA_BACKUP_") {
 			continue
 		}
+		if isOwnScratch(name, value) && !strings.Contains(value, dir) && !strings.Contains(value, physical) {
+			continue
+		}
 		if name == "PATH" { // its bin and what the scripts added, in their order
 			folders := slices.DeleteFunc(filepath.SplitList(value), func(d string) bool { return d != dir+"/bin" && slices.Contains(filepath.SplitList(system), d) })
 			if !slices.Contains(folders, dir+"/bin") {
@@ -112,6 +115,15 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 	}
 	env["CONDA_PREFIX"] = prefix
 	return env, nil
+}
+
+// isOwnScratch reports whether a variable names a folder of this account's to write in. Jobs lack that, and have their own.
+func isOwnScratch(name, value string) bool {
+	has := func(variable string) bool {
+		return len(os.Getenv(variable)) > 1 && strings.Contains(value, os.Getenv(variable))
+	}
+	scratch := slices.Contains([]string{"TMPDIR", "TMP", "TEMP", "XDG_RUNTIME_DIR", "MPLCONFIGDIR"}, name) || strings.HasSuffix(name, "CACHE_DIR") || strings.HasSuffix(name, "CACHE_HOME")
+	return scratch && (has("HOME") || has("USER") || has("LOGNAME"))
 }
 
 // condaVariables returns what conda sets before it runs the scripts: the packages' variables, and over them

@@ -62,16 +62,17 @@ func TestCondaVariablesAreThoseOfActivation(t *testing.T) {
 		"env-2024/etc/conda/env_vars.d/a.json": `{"BLIND": "1", "PRECISION": "single", "PDF": "/theirs"}`,
 		"env-2024/etc/conda/env_vars.d/b.json": `{"PRECISION": "double"}`,
 		"env-2024/etc/conda/activate.d/a.sh": `unset GONE; export PATH=$CONDA_PREFIX/patched:$PATH:/last PDF=/package:$PDF REAL=$/env-2024/share ` +
-			`FLAGS="-I$CONDA_PREFIX/include $CONDA_PREFIX:$CONDA_PREFIX" OTHER=$/env-data:/mnt$/env CALIB=$HOME/env/calib`,
+			`FLAGS="-I$CONDA_PREFIX/include $CONDA_PREFIX:$CONDA_PREFIX" OTHER=$/env-data:/mnt$/env CALIB=$HOME/env/calib TMPDIR=/tmp/$USER XDG_CACHE_HOME=$HOME/.cache TEMP=/scratch`,
 	})
 	t.Setenv("HOME", root)
+	t.Setenv("USER", "alice")
 	_, info, err := readSoftware(t.Context(), root+"/env", SoftwareOptions{At: "/opt/e"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	want := map[string]string{
 		"PATH": "/opt/e/patched:/opt/e/bin:/last", "CONDA_PREFIX": "/opt/e", "PDF": "/package:/mine", "THREADS": "4", "PRECISION": "double", "REAL": "/opt/e/share",
-		"FLAGS": "-I/opt/e/include /opt/e:/opt/e", "OTHER": root + "/env-data:/mnt" + root + "/env", "CALIB": "/opt/e/calib",
+		"FLAGS": "-I/opt/e/include /opt/e:/opt/e", "OTHER": root + "/env-data:/mnt" + root + "/env", "CALIB": "/opt/e/calib", "TEMP": "/scratch",
 	}
 	for name, value := range want {
 		if got := info.GetEnv()[name]; got != value {

@@ -31,7 +31,8 @@ func TestATaskFileThatWouldRunOtherwiseIsRefused(t *testing.T) {
 		"image: /cvmfs/r/i\nenv: {pt.min: 25}": `"pt.min" cannot be set`, "image: /cvmfs/r/i\njobs: [{env: {HOME: /x}}]": `"HOME" cannot be set`,
 		"env:\n  YEAR=2018\n  CUT=25": "or several", "env: |\n  A=1\n  B=2": "or several", "jobs: [{labels: era=B syst=up}]": "or several",
 		"each:\n  s=up,down\n  m=1,2": "or several", "env: A=1,B=2": "or several", "env: [A = 1]": "has a space", "env: export A=1": "has a space",
-		"env: FLAGS=-O2 -DX=1 --std=c17\neach: s=up,down": "", "env: 'OPTS=a=1,b=2'": "", "env: CUT=pt > 1 && n == 2": "", "env:\n- OPTS=a=1 b=2": "", "env: {A: b c=1}": "",
+		"env: FLAGS=-O2 -DX=1 --std=c17\neach: s=up,down": "", "env: 'OPTS=a=1,b=2'": "", "env: CUT=pt > 1 && n == 2": "", "env:\n- OPTS=a=1,b=2\n- 'B=x y=1'": "",
+		"env:\n- YEAR=2018\n  CUT=25": "or several", "env: {A: b c=1}": "",
 		"send: []\nname: ''\nenv: {pt.min: 25}\njobs: [{inputs: [], args: ['']}]": "", "image: /cvmfs/r/i\nenv: {PT_MIN: ''}": "",
 	} {
 		if err := os.WriteFile("t.yaml", []byte("command: a\n"+text), 0o600); err != nil {

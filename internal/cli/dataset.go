@@ -77,7 +77,7 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 				return usageError{err}
 			}
 			dataset, err = c.AddProduction(cmd.Context(), args[0], production)
-			if err == nil && *extend && !*asJSON && len(dataset.GetSamples()) == 0 {
+			if err == nil && *extend && !*asJSON && len(dataset.GetSamples()) == 1 {
 				note(cmd, "The old and new files are one sample, so a merge adds them up.")
 			}
 		case *from != "":
@@ -123,7 +123,7 @@ func announceDataset(cmd *cobra.Command, d *api.Dataset, err error, asJSON bool)
 	if d.GetAliases() > 0 {
 		note(cmd, "It has %s for these files. A task file can ask for those, and they get no job otherwise.", counted(d.GetAliases(), "further name"))
 	}
-	if samples := d.GetSamples(); len(samples) > 0 {
+	if samples := d.GetSamples(); len(samples) > 1 {
 		note(cmd, "It keeps %d samples apart, so a merge gives a result for each: %.200s.", len(samples), printable(strings.Join(samples, ", ")))
 	}
 	if sharing := describeSharing(d); sharing != "" {

@@ -94,11 +94,16 @@ var (
 
 // checkSettings refuses several NAME=VALUE that YAML has made one text of, and a name with a space.
 func checkSettings(key string, node *yaml.Node) error {
-	if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0 && furtherSetting.MatchString(node.Value) {
-		return fmt.Errorf("line %d: %s could be one value or several: write each on its own line as NAME: VALUE", node.Line, key)
-	}
 	for _, item := range append([]*yaml.Node{node}, node.Content...) {
-		if node.Kind != yaml.MappingNode && spacedName.MatchString(item.Value) {
+		text := item.Value
+		if item != node { // in a list, a comma is part of its value
+			text = strings.NewReplacer(",", "", ";", "").Replace(text)
+		}
+		switch {
+		case node.Kind == yaml.MappingNode:
+		case item.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0 && furtherSetting.MatchString(text):
+			return fmt.Errorf("line %d: %s could be one value or several: write each on its own line as NAME: VALUE", item.Line, key)
+		case spacedName.MatchString(text):
 			return fmt.Errorf("line %d: a name under %s has a space: write NAME: VALUE", item.Line, key)
 		}
 	}

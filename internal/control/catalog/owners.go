@@ -59,9 +59,7 @@ func (h *Header) Shown() *api.Dataset {
 	d.ReadBy = slices.DeleteFunc(slices.Clone(h.GetSeal().GetGroups()), func(group string) bool {
 		return group == d.GetGroup() || slices.Contains(d.GetSharedWith(), group)
 	})
-	if samples := Samples(h.GetSeal().GetVariants()); len(samples) > 1 {
-		d.Samples = samples
-	}
+	d.Samples = Samples(h.GetSeal().GetVariants())
 	return d
 }
 

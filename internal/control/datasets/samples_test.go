@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // eras makes a dataset of one file for each name, which holds that name.
@@ -48,7 +49,12 @@ func TestAnExtendedDatasetStaysOneSample(t *testing.T) {
 	g.Run("dataset", "add", "signal", "signal", "--meta", "xsec=2")
 	early, late, last, signal := g.skim("early"), g.skim("late"), g.skim("last"), g.skim("signal")
 	g.Run("dataset", "add", "skims", "--from-task", early, "--glob", "skim.txt")
-	g.Run("dataset", "add", "skims", "--extend", "--from-task", late, "--from-task", last)
+	if _, said, _ := g.Try("dataset", "add", "skims", "--extend", "--from-task", late, "--from-task", last); !strings.Contains(said, "are one sample") {
+		t.Errorf("an extension said %q", said)
+	}
+	if shown := g.Run("dataset", "show", "skims", "--json"); !strings.Contains(shown, `"samples"`) { // which is how it differs from an answer of release 0.7
+		t.Errorf("its one sample is not named in %s", shown)
+	}
 	g.merges(map[string]string{"skims": "early late last"}, "--dataset", "skims")
 
 	if _, said, _ := g.Try("dataset", "add", "skims", "--extend", "--from-task", signal); !strings.Contains(said, "keeps 2 samples apart") {
@@ -59,6 +65,12 @@ func TestAnExtendedDatasetStaysOneSample(t *testing.T) {
 	g.Run("dataset", "add", "apart", "--from-task", early, "--from-task", late, "--glob", "skim.txt")
 	g.Run("dataset", "add", "apart", "--extend", "--from-task", last)
 	g.merges(map[string]string{"early": "early", "late": "late", "last": "last"}, "--dataset", "apart")
+
+	t.Run("with another value", func(t *testing.T) {
+		g.Run("dataset", "add", "mc", "--from-task", early, "--meta", "xsec=1")
+		_, said, _ := g.Try("dataset", "add", "mc", "--extend", "--from-task", late, "--meta", "xsec=2")
+		bugtest.Shows(t, strings.Contains(said, "are one sample"), "4478: an extension joins two samples, though its --meta differs", said)
+	})
 }
 
 func TestNoMergeAddsUpTwoInputTasksThatReadOneFile(t *testing.T) {
