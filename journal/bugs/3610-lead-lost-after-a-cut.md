@@ -14,4 +14,6 @@ A first version missed a job that had given up waiting for a save that was known
 
 **Cost.** One more restart for such a job, at most three times. A job that has left a dead region asks its caches again at each resume, which takes up to 6 s. A save's note has one more field, which 0.7.0 ignores.
 
+**Later.** Within one step, the lead must now be [large](4430-slow-side-wins-after-a-cut.md), or else it is only raced. The five jobs above are of that kind.
+
 **What no system could end.** While the cut lasts, nothing crosses it, so a job either waits or starts without those saves. [The review of the exceptions](../promise-exceptions.md) has that, and the spare copies of large saves.

@@ -13,7 +13,8 @@
 **Cost.** One more field in `report.json`.
 
 **Later.** The check of P6 excused all work that was lost across a cut. It now adds that work up, and fails if a job is over a save behind one of its own attempts five leases after the cut (`TestAfterACutAJobMustGoOnFromTheFurthestSave`).
-Release 0.7.0 fails it on `long-cuts 6001 --scale 0.1 --data 0.5 --regions 5`, with [five such jobs](3610-lead-lost-after-a-cut.md).
+Release 0.7.0 fails it on `long-cuts 1 --scale 0.12 --data 0.3 --regions 6 --divisible 0.7`, with [ten such jobs](3610-lead-lost-after-a-cut.md).
+A job without steps is only counted, as `unclear_after_cut`, if a machine [four times as fast](4430-slow-side-wins-after-a-cut.md) could have made up its lag. Before that allowance, 0.7.0 also failed on seed 6001.
 
 **Still open.** The check of P4 allows 2% of refetches, and 30% in a full region: see 807. The replay's job answers a signal at once.
 Of the four failures of the users' check that were excused, the half-empty mount has its own tests under 301, and the full disk under 206. The checks themselves do not make those faults.
