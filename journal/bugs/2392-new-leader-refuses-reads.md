@@ -16,6 +16,6 @@ Reads still wait in three cases, in which nothing that runs has the answer:
 - The remaining store is not one of the three that keep the log.
 - One or two matchmakers have restarted, and the silent stores could show that their disks are old.
 
-**Test.** `TestANewLeaderAnswersReadsWithOneStoreUp` and `TestALeaderThatHasLoggedAPauseTellsNoMoreUntilItHasTakenThatBack`. `TestSeedsWithPauses` checks in the simulation that such a read has all that was told, and that every restore has all that it showed. Its seed 870 showed that a leader must go by what it has proposed, and not only by what it has seen applied. `TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies` has its first form again.
+**Test.** `TestANewLeaderAnswersReadsWithOneStoreUp` and `TestALeaderThatHasLoggedAPauseTellsNoMoreUntilItHasTakenThatBack`. `TestSeedsWithPauses` checks in the simulation that such a read has all that was told, and that every restore has all that it showed. Its seed 870 showed that a leader must go by what it has proposed, and not only by what it has seen applied. `TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies` has its first form again. `TestASoleMatchmakerAnswersReadsAfterARestartWithOneStoreUp` is expected to fail.
 
 **Cost.** A new logged command, once every matchmaker is upgraded. The end of such an outage takes one more round of the log. The new leader holds a second state meanwhile, on its disk and in memory. Not measured.
