@@ -10,4 +10,4 @@
 
 **Test.** `TestEveryLossOfARightEndsEveryUseOfIt`, `TestAnotherSiteOpensNoWayThroughAGateway` and `TestASuggestedExportQuotesItsFolder`.
 
-**Cost.** Each withdrawal is a change of the directory, which reaches every server and pilot (not measured). The directory keeps the last 4,096 withdrawals, and a capability follows the shares of at most 32 datasets.
+**Cost.** Each withdrawal is a change of the directory, which reaches every server and pilot (not measured). A capability follows the shares of at most 32 datasets.

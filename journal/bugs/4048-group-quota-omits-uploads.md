@@ -10,4 +10,4 @@
 
 **Test.** `TestUploadsAndSoftwareCountAgainstAGroupsQuota`.
 
-**Cost.** One more logged command for each. The refusal comes after the bytes have been sent, and the upload that crosses the quota is taken. Uploads from before the upgrade, and tasks' sent files, count only for their user.
+**Cost.** One more logged command for each. The refusal comes after the bytes have been sent. Uploads from before the upgrade, and tasks' sent files, count only for their user.

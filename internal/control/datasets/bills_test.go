@@ -40,7 +40,7 @@ func TestUploadsAndSoftwareCountAgainstAGroupsQuota(t *testing.T) {
 	alice, folder := g.as("alice", "higgs"), t.TempDir()
 	g.Write(folder, "f", noise)
 	alice.Run("dataset", "upload", "first", filepath.Join(folder, "f"))
-	g.Run("admin", "apply", g.file("grid.yaml", g.Run("admin", "layout")+"\ngroups: [{name: higgs, quota: 100kB}]\n"))
+	g.Run("admin", "apply", g.file("grid.yaml", g.Run("admin", "layout")+"\ngroups: [{name: higgs, quota: 150kB}]\n"))
 	g.Eventually("the earlier upload counts", func() bool { return g.stored("higgs") >= 60_000 })
 	alice.Run("software", "add", "second", folder)
 	alice.refuses("the group higgs stores", "dataset", "upload", "third", filepath.Join(folder, "f"))

@@ -1,6 +1,9 @@
 package queue
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/internal/control/record"
@@ -17,20 +20,21 @@ func (s books) chargeUpload(r *Reservation, sign int64) {
 
 // bill passes over the uploads that have gone or are billed already, so it may be repeated.
 func (s books) bill(c *Bill) error {
-	var stored int64
-	quota := s.groupQuotas.GetBytes()[c.GetGroup()]
-	if quota > 0 {
-		stored = s.spender(ByGroup, c.GetGroup()).account.GetStoredBytes()
-	}
+	due, bytes := map[uint64]*Reservation{}, int64(0)
 	for _, object := range c.GetObjects() {
 		id, r, err := s.reservation(c.GetUser(), object, false)
-		if err != nil || r.GetGroupAlone() || r.GetGroup() != "" && !c.GetGroupAlone() {
-			continue
+		if err == nil && due[id] == nil && !r.GetGroupAlone() && (r.GetGroup() == "" || c.GetGroupAlone()) {
+			due[id], bytes = r, bytes+r.GetSize()
 		}
-		if quota > 0 && stored >= quota && !c.GetGroupAlone() {
-			return record.Refuse(record.ErrTooEarly, "the group %s stores %s and the quota is %s: free some with `tess rm` or `tess dataset rm`",
-				c.GetGroup(), units.Size(stored).Human(), units.Size(quota).Human())
+	}
+	if quota := s.groupQuotas.GetBytes()[c.GetGroup()]; quota > 0 && bytes > 0 && !c.GetGroupAlone() {
+		if stored := s.spender(ByGroup, c.GetGroup()).account.GetStoredBytes(); stored+bytes > quota {
+			return record.Refuse(record.ErrTooEarly, "the group %s stores %s, and %s more would pass the quota of %s: free some with `tess rm` or `tess dataset rm`",
+				c.GetGroup(), units.Size(stored).Human(), units.Size(bytes).Human(), units.Size(quota).Human())
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(due)) {
+		r := due[id]
 		s.chargeUpload(r, -1)
 		r.Group, r.GroupAlone = c.GetGroup(), c.GetGroupAlone()
 		s.chargeUpload(r, +1)

@@ -18,7 +18,10 @@ func (s *Service) Withdraw(ctx context.Context, shares []uint64, untilMs int64) 
 		for _, share := range shares {
 			d.Withdrawn = append(d.Withdrawn, &api.Withdrawal{Share: share, Epoch: d.Epoch + 1, UntilMs: untilMs})
 		}
-		d.Withdrawn = d.Withdrawn[max(len(d.Withdrawn)-mostWithdrawals, 0):]
+		if excess := len(d.Withdrawn) - mostWithdrawals; excess > 0 {
+			d.Withdrawn = d.Withdrawn[excess:]
+			d.Withdrawn[0].Share = api.AnyShare
+		}
 		return nil
 	})
 	return err

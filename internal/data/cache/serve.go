@@ -76,11 +76,11 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 	if req.GetMayRefer() && r.ahead > r.at && c.demand.hot(entry.GetId(), reply.Reader, req.GetCount()) {
 		return sealed.ErrBusy
 	}
-	return c.sendBlocks(ctx, r, reply, peer)
+	return c.sendBlocks(ctx, r, reply, peer, req.GetInput())
 }
 
-// sendBlocks sends a reading's blocks, as they come.
-func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply, peer bool) error {
+// sendBlocks sends a reading's blocks as they come, for as long as the directory does not refuse the input's capability.
+func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply, peer bool, in *api.Input) error {
 	var waiting context.Context
 	var sends atomic.Int64
 	stop := func() {}
@@ -94,8 +94,14 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply,
 		}
 		return waiting
 	}
-	begun := false
+	begun, checked := false, c.node.Directory()
 	send := func(records sealed.Records) error {
+		if d := c.node.Directory(); d != checked {
+			claims, _ := auth.Peek(in.GetCapability()) // it was verified as the read began
+			if checked = d; d.Refuses(claims) {
+				return fmt.Errorf("%w: the right to read it has just been taken away", content.ErrDenied)
+			}
+		}
 		if !begun {
 			begun = true
 			reply.Begin(r.file.Content(), r.file.Key(), r.missed)

@@ -98,5 +98,5 @@ func (c *Cache) serveSite(ctx context.Context, req *api.ReadRequest, reply *seal
 	if _, cold := c.site.cold.Load(in.GetFile().GetId()); !cold { // a miss is what crosses the region's link
 		r.missed = 0
 	}
-	return c.sendBlocks(ctx, r, reply, false)
+	return c.sendBlocks(ctx, r, reply, false, in)
 }

@@ -60,7 +60,7 @@ func (n *Node) Authorize(token string, a auth.Audience, roles ...api.Role) (*api
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	case n.Directory().Refuses(claims):
-		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("an admin has revoked or banned %s, or this token is of a kind that is no longer taken: ask for a new one", claims.Name))
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("an admin has revoked or banned %s, or the key, name or share behind this token is no longer taken: ask for a new one", claims.Name))
 	case !slices.Contains(roles, claims.Role):
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("a token of role %s may not do this", claims.Role.Word()))
 	}

@@ -22,8 +22,11 @@ func TestAPilotThatHangsIsReportedAndInTheEndStopped(t *testing.T) {
 	if pass(time.Minute, "p") || pass(8*time.Hour) || pass(2*time.Hour, "p") || w.problem() != "" {
 		t.Fatalf("a pilot that was cut off for a night is stopped, or reported: %s", w.problem())
 	}
-	bugtest.Shows(t, !pass(time.Hour), "4369: a pilot that hangs keeps its place for hours", w.problem())
+	kept := !pass(time.Hour)
 	if !strings.Contains(w.problem(), "out of touch") || !pass(lostFor) {
 		t.Errorf("a pilot that hangs is not reported, or never stopped: %q", w.problem())
 	}
+	t.Run("within an hour", func(t *testing.T) {
+		bugtest.Shows(t, kept, "4369: a pilot that hangs keeps its place for hours", "it is stopped")
+	})
 }
