@@ -26,26 +26,27 @@ const (
 
 // State is small, so it is logged and stored whole.
 type State struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Version       uint32                       `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Directory     *api.Directory               `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	CaCertificate []byte                       `protobuf:"bytes,3,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
-	CaKey         []byte                       `protobuf:"bytes,4,opt,name=ca_key,json=caKey,proto3" json:"ca_key,omitempty"`
-	Masters       map[uint32][]byte            `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
-	NodeTokens    map[string]string            `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
-	Removed       []string                     `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
-	Vocabularies  map[string]uint32            `protobuf:"bytes,9,rep,name=vocabularies,proto3" json:"vocabularies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`              // of each matchmaker, as it last joined or reported
-	Lost          *Lost                        `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
-	RotatedMs     int64                        `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
-	RotatedKey    uint32                       `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
-	RotatedBy     string                       `protobuf:"bytes,30,opt,name=rotated_by,json=rotatedBy,proto3" json:"rotated_by,omitempty"` // the id of the request that last added a key
-	Reprieve      *Reprieve                    `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
-	Rollout       *api.Rollout                 `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	BackedUpMs    int64                        `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`                                                // when an admin last saved a backup
-	Folders       map[string]*api.ServerFolder `protobuf:"bytes,20,rep,name=folders,proto3" json:"folders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of each store. One that is empty has lost that mount, and the store goes on without it.
-	Unmounted     string                       `protobuf:"bytes,21,opt,name=unmounted,proto3" json:"unmounted,omitempty"`                                                                       // the one store that has been let in with an empty folder in place of its mount
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState       `protogen:"open.v1"`
+	Version           uint32                       `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Directory         *api.Directory               `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	CaCertificate     []byte                       `protobuf:"bytes,3,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	CaKey             []byte                       `protobuf:"bytes,4,opt,name=ca_key,json=caKey,proto3" json:"ca_key,omitempty"`
+	Masters           map[uint32][]byte            `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
+	NodeTokens        map[string]string            `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
+	Removed           []string                     `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
+	Vocabularies      map[string]uint32            `protobuf:"bytes,9,rep,name=vocabularies,proto3" json:"vocabularies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`              // of each matchmaker, as it last joined or reported
+	Lost              *Lost                        `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
+	RotatedMs         int64                        `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
+	RotatedKey        uint32                       `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
+	BeforeWithdrawals uint64                       `protobuf:"varint,31,opt,name=before_withdrawals,json=beforeWithdrawals,proto3" json:"before_withdrawals,omitempty"` // the epoch before the latest run of changes that only withdrew shares
+	RotatedBy         string                       `protobuf:"bytes,30,opt,name=rotated_by,json=rotatedBy,proto3" json:"rotated_by,omitempty"`                          // the id of the request that last added a key
+	Reprieve          *Reprieve                    `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
+	Rollout           *api.Rollout                 `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	BackedUpMs        int64                        `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`                                                // when an admin last saved a backup
+	Folders           map[string]*api.ServerFolder `protobuf:"bytes,20,rep,name=folders,proto3" json:"folders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of each store. One that is empty has lost that mount, and the store goes on without it.
+	Unmounted         string                       `protobuf:"bytes,21,opt,name=unmounted,proto3" json:"unmounted,omitempty"`                                                                       // the one store that has been let in with an empty folder in place of its mount
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -151,6 +152,13 @@ func (x *State) GetRotatedMs() int64 {
 func (x *State) GetRotatedKey() uint32 {
 	if x != nil {
 		return x.RotatedKey
+	}
+	return 0
+}
+
+func (x *State) GetBeforeWithdrawals() uint64 {
+	if x != nil {
+		return x.BeforeWithdrawals
 	}
 	return 0
 }
@@ -416,7 +424,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\x88\b\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xb7\b\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -432,7 +440,8 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
 	"rotated_ms\x18\v \x01(\x03R\trotatedMs\x12\x1f\n" +
 	"\vrotated_key\x18\f \x01(\rR\n" +
-	"rotatedKey\x12\x1d\n" +
+	"rotatedKey\x12-\n" +
+	"\x12before_withdrawals\x18\x1f \x01(\x04R\x11beforeWithdrawals\x12\x1d\n" +
 	"\n" +
 	"rotated_by\x18\x1e \x01(\tR\trotatedBy\x126\n" +
 	"\breprieve\x18\r \x01(\v2\x1a.tess.registry.v1.ReprieveR\breprieve\x12*\n" +

@@ -69,7 +69,7 @@ func (s *Service) latest(ctx context.Context) (*State, error) {
 	if caller := auth.Caller(ctx); state.Directory.Refuses(caller) {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("an admin has removed or replaced %s", caller.GetName()))
 	}
-	if fence := fenceOf(ctx); fence != 0 && fence != state.Directory.GetEpoch() {
+	if fence := fenceOf(ctx); fence != 0 && (fence < state.lastFenced() || fence > state.Directory.GetEpoch()) {
 		return nil, connect.NewError(connect.CodeAborted, errors.New("the grid has changed since this request was made"))
 	}
 	return state, nil

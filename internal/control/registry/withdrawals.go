@@ -13,6 +13,7 @@ const mostWithdrawals = 4096
 // Withdraw has every server refuse the capabilities that have been given for some shares. They expire by untilMs.
 func (s *Service) Withdraw(ctx context.Context, shares []uint64, untilMs int64) error {
 	_, err := s.change(ctx, func(next *State) error {
+		next.BeforeWithdrawals = next.lastFenced()
 		d, now := next.Directory, s.log.Now().UnixMilli()
 		d.Withdrawn = slices.DeleteFunc(d.Withdrawn, func(w *api.Withdrawal) bool { return w.UntilMs < now || slices.Contains(shares, w.Share) })
 		for _, share := range shares {
@@ -25,4 +26,13 @@ func (s *Service) Withdraw(ctx context.Context, shares []uint64, untilMs int64) 
 		return nil
 	})
 	return err
+}
+
+// lastFenced is the epoch of the last change that outdates admins' requests. Withdrawals do not, or any user could keep a ban from passing.
+func (s *State) lastFenced() uint64 {
+	d := s.Directory
+	if n := len(d.Withdrawn); n > 0 && d.Withdrawn[n-1].Epoch == d.Epoch {
+		return s.BeforeWithdrawals
+	}
+	return d.Epoch
 }

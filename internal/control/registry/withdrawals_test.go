@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node/nodetest"
@@ -34,4 +35,18 @@ func TestASessionThatAnOldRelayRenewedEndsWithItsTokensKey(t *testing.T) {
 	keys := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_RELAY, 2, nil))
 	session, err := keys.Verify(auth.Relay, keys.Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT})) // release 0.7 leaves out that its token had key 1
 	bugtest.Shows(t, err == nil && !(&api.Directory{KeyIds: []uint32{2}}).Refuses(session), "4482: it outlives the retirement", err)
+}
+
+func TestOnlyAdminsAndServersOutdateAnAdminsRequest(t *testing.T) {
+	g := nodetest.New(t, nil)
+	must(t, g.Registry.Withdraw(t.Context(), []uint64{1}, math.MaxInt64))
+	sent := registry.Fenced(t.Context(), g.Directory().GetEpoch())
+	for _, late := range []bool{false, true} {
+		for range 2 {
+			must(t, g.Registry.Withdraw(t.Context(), []uint64{1}, math.MaxInt64))
+		}
+		if _, err := g.Registry.Revoke(sent, &api.RevokeRequest{What: &api.RevokeRequest_Ban{Ban: "eve"}}); (err != nil) != late {
+			t.Errorf("a late copy: %v; the answer: %v", late, err)
+		}
+	}
 }
