@@ -19,6 +19,23 @@ Rank 1 loses data, gives a wrong result, opens a hole or stops work under plain 
 4005 and 4040 are one bug. The finds are not yet falling. Over half of what the testers of fixes found came from a fix, and most of the rest was another route to the bug that had been fixed.
 Those testers only read many of the fixes.
 
+Three more then had `196a37fc`, which holds those fixes, for about 45 minutes. All that they found is in 0.7.0 too. The others had the next fixes, for 10 to 30 minutes.
+
+| Part | Bugs | Rank 1 | Rank 2 | Rank 3 | Caused by a fix |
+|---|---|---|---|---|---|
+| The core, with a checked record | 4320 to 4325 | 0 | 5 | 1 | |
+| Clients and connectors | 4340 to 4354 | 1 | 12 | 2 | |
+| Operators' tools | 4360 to 4371 | 0 | 9 | 3 | |
+| Fixes to restores and the log | 4400 to 4409 | 0 | 5 | 5 | 5 |
+| Fixes to stores and deliveries | 4415 to 4419 | 2 | 2 | 1 | 1 |
+| Fixes to saves and dispatch | 4430 to 4435 | 1 | 5 | 0 | 3 |
+| Fixes to analyses | 4445 to 4454 | 1 | 3 | 6 | 7 |
+| Fixes to pilots | 4460 to 4467 | 0 | 5 | 3 | 3 |
+| Fixes to access and datasets | 4475 to 4483 | 0 | 3 | 6 | 4 |
+
+The first three rows fell from 42 finds to 33, and from six of rank 1 to one. Fixes still cause about half of what their testers find.
+The core's tester used the earlier checkers, and wrote none. Their one alarm was the checker's own fault: a held merge's root shows as queued until its parts are done, and is then held before it can run.
+
 ## What the fixes cost
 
 `taskset -c 0-11 tessbench jobs --jobs 10000` ran on a quiet machine of 32 AMD EPYC cores, on 0.7.0 and on `21acfa5d` in turn.
