@@ -45,10 +45,15 @@ func line(attempts []history.Attempt) []history.Attempt {
 	})
 }
 
-// behindFork is how much of the last racer's work the next lacked. It may go on from that instead of its rival's, which then runs on.
+// behindFork is how much of the last racer's work the next lacked. It may go on from that instead of its rival's, if that runs on until it ends.
 func (j *job) behindFork(racer history.Attempt, e *history.Execution) float64 {
+	if !slices.ContainsFunc(j.last().Attempts, func(rival history.Attempt) bool {
+		return rival.ID == racer.Races && (rival.Outcome == "" || racer.Outcome != "" && rival.EndedS >= racer.EndedS)
+	}) {
+		return math.Inf(1)
+	}
 	for _, a := range slices.Backward(j.last().Attempts) {
-		if last := j.execution(a.ID); racer.Races != "" && a.Races != "" && a.Piece == racer.Piece && a.BoundS < racer.BoundS && last != nil {
+		if last := j.execution(a.ID); a.Races != "" && a.Piece == racer.Piece && a.BoundS < racer.BoundS && last != nil {
 			return max(0, reachedBy(last, racer.BoundS)-e.ResumedS)
 		}
 	}
