@@ -108,6 +108,20 @@ class Cleared(Chunks):
         self.output()[1].remove()
         super().run()
 
+class Linked(Chunks):
+    def run(self):
+        super().run()
+        os.symlink("../../card", self.output()[0].abspath + "/card")
+
+class Beside(Size):
+    def requires(self):
+        return Gain()
+    def output(self):
+        assert self.branch != 2, "not known yet"
+        return law.LocalDirectoryTarget("$STORE"), super().output()
+    def run(self):
+        self.output()[1].dump(1)
+
 class Started(Size):
     scale = 1
     def run(self):
@@ -199,6 +213,20 @@ def test_a_folder_that_other_branches_share_is_neither_sent_nor_missed(law_run, 
         file.truncate(2 << 30)
     done = law_run("tasks.Chunks", "--workflow=tess", "--offset=0", "--branches=1")
     assert done.returncode == 0, done.stderr
+
+
+def test_a_new_link_to_what_the_job_lacks_fails_its_branch(law_run):
+    done = law_run("tasks.Linked", "--workflow=tess", "--offset=0", "--branches=0")
+    assert done.returncode != 0 and "which the job lacks" in done.stderr, done.stderr
+
+
+def test_a_branch_leaves_its_input_in_a_shared_folder_alone_and_needs_no_others_outputs(law_run, tmp_path):
+    (tmp_path / "store").mkdir()
+    (tmp_path / "store/gain.json").write_text("{}")
+    os.link(tmp_path / "store/gain.json", tmp_path / "original")
+    done = law_run("tasks.Beside", "--workflow=tess", "--offset=0", "--branches=0")
+    assert done.returncode == 0, done.stderr
+    assert (tmp_path / "store/gain.json").samefile(tmp_path / "original")
 
 
 def test_nothing_is_removed_behind_a_link(law_run, tmp_path):

@@ -12,8 +12,9 @@ import shutil
 import tarfile
 import tempfile
 from collections import Counter
-from collections.abc import Container, Generator, Iterable, Iterator, Sequence
+from collections.abc import Container, Generator, Iterator, Sequence
 from concurrent.futures import as_completed
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -39,15 +40,18 @@ def _stamps(paths: list[str], sent: list[str]) -> dict[str, tuple[int, int] | No
     """Return each file and folder of the sent targets by its name in a pack, with what tells a change."""
     found = {}
     for number, top in enumerate(map(Path, paths)):
-        for path in filter(Path.exists, (top, *top.rglob("*")) if str(top) in sent else ()):
+        parts = [top] if places.is_within(str(top), sent) else [p for p in map(Path, sent) if top in p.parents]
+        for path in filter(Path.exists, (path for part in parts for path in (part, *part.rglob("*")))):
             stamp = None if path.is_dir() else (path.stat().st_size, path.stat().st_mtime_ns)
             found[str(Path(str(number), path.relative_to(top)))] = stamp
     return found
 
 
-def _pack(paths: list[str], but: Container[str] = ()) -> bytes:
+def _pack(paths: list[str], but: Container[str] = (), are_new: bool = False) -> bytes:
     def add(path: str, name: str) -> None:
-        if name in but or not os.path.exists(path):  # as for a dangling link
+        if are_new and os.path.islink(path) and not os.path.exists(path):
+            raise UsageError(f"the output {path} is a link to {os.readlink(path)}, which the job lacks: require it")
+        if name in but or not os.path.exists(path):
             return
         if packed.tell() + os.path.getsize(path) > MOST_BYTES:
             raise UsageError(f"{path} takes a branch's local targets past 1 GiB: keep such files in a dataset")
@@ -98,9 +102,14 @@ def _remove(names: list[str], paths: list[str]) -> None:
             path.unlink(missing_ok=True)
 
 
-def _shared(branches: Iterable[Any]) -> set[str]:
-    """Return the paths at or below which several branches have outputs."""
-    paths = (map(Path, _local(branch.output())) for branch in branches)
+def _shared(workflow: Any) -> set[str]:
+    """Return the paths at or below which several branches have outputs, whether or not they were chosen."""
+    outputs = {number: _local(branch.output()) for number, branch in workflow.get_branch_tasks().items()}
+    with suppress(Exception):  # the user's, since the other branches' inputs need not exist
+        for number, branch in workflow.req_workflow(branches=()).get_branch_tasks().items():
+            with suppress(Exception):
+                outputs[number] = outputs.get(number) or _local(branch.output())
+    paths = (map(Path, own) for own in outputs.values())
     counts = Counter(str(above) for own in paths for above in {a for path in own for a in (path, *path.parents)})
     return {path for path, count in counts.items() if count > 1}
 
@@ -155,7 +164,8 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
     after = _stamps(outputs, branch.paths)
     unchanged = {name for name, stamp in before.items() if stamp and stamp == after.get(name)}
     anew = {Path(path) for path, old in links.items() if not os.fstat(old).st_nlink}
-    return _pack(outputs, unchanged), [name for name in before if name not in after or _path(name, outputs) in anew]
+    removed = [name for name in before if name not in after or _path(name, outputs) in anew]
+    return _pack(outputs, unchanged, are_new=True), removed
 
 
 class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
@@ -204,8 +214,7 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
 
     def _run_branches(self) -> None:
         own = [task.output() for task in law.util.flatten(super().requires())] if self._reads_input else []
-        whole = self.task.req_workflow(branches=()) if self.task.branches else self.task
-        describe = functools.partial(_Branch.of, also=_local(own), shared=_shared(whole.get_branch_tasks().values()))
+        describe = functools.partial(_Branch.of, also=_local(own), shared=_shared(self.task))
         grid, errors = Executor(**{"name": self.task.task_family, **self.task.tess_options(), "check": False}), []
         grid._prelude = pickle.dumps(lawconfig.Configuration())
         try:
