@@ -33,15 +33,15 @@ type tappedConn struct {
 
 func (w *wire) Accept() (net.Conn, error) {
 	conn, err := w.Listener.Accept()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.conns = append(w.conns, conn)
 	return tappedConn{conn, w}, err
 }
 
 func (c tappedConn) Write(p []byte) (int, error) {
 	w := c.wire
 	w.mu.Lock()
+	if !slices.Contains(w.conns, c.Conn) { // a cache's trial of its own address gets no answer
+		w.conns = append(w.conns, c.Conn)
+	}
 	if at := w.flipAt - len(w.sent); w.flipAt > 0 && at >= 0 && at < len(p) {
 		p = slices.Clone(p)
 		p[at] ^= 1
