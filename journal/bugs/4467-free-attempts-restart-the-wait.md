@@ -8,4 +8,6 @@
 
 **Fix.** Open, and not attempted. The wait could be kept across such attempts, behind the release's gate.
 
+**Test.** `TestAJobWhoseOnlyMachineNeverStartsIt`, expected to fail.
+
 **Cost.** None.
