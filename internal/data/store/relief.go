@@ -42,9 +42,11 @@ func newRelief(s *server, v *view, wanted bool) *relief {
 	return r
 }
 
-func needsRelief(s *server, v *view) bool {
+// needsRelief goes on with one that has begun until it is complete, since a pass may drop only some of its copies.
+func needsRelief(s *server, v *view, begun bool) bool {
 	usage, err := s.disk.Usage()
-	return err == nil && usage.BelowReserve() < 0 && len(v.up) >= v.policy.Copies && len(newRelief(s, v, true).room) > 0
+	r := newRelief(s, v, true)
+	return err == nil && (usage.BelowReserve() < 0 || begun && r.excess > 0) && len(v.up) >= v.policy.Copies && len(r.room) > 0
 }
 
 // offer starts to move an object, if more must go and some store's copy would do as well as the one here.

@@ -128,3 +128,19 @@ func TestAMovedObjectStillGetsItsSecondSite(t *testing.T) {
 	g.logTombstone("task/1/")
 	g.awaitSites(2, all)
 }
+
+// The first new store has room for only two objects, which leave the others under 90% and over 85%.
+func TestAReliefThatFallsShortGoesOn(t *testing.T) {
+	t.Parallel()
+	g, _ := withTwoFullStores(t)
+	add := func(name string, capacity int64) {
+		s := &testStore{Node: &node.Node{Name: name, Site: "s0"}}
+		g.cfg.Capacity = capacity
+		g.start(s)
+	}
+	g.deciding(allow)
+	add("small", 120<<10)
+	waittest.Until(t, "the first pass", func() bool { return placement.SpaceOf(g.standingOf(g.stores[0])).BelowReserve() > 0 })
+	add("large", 2<<20)
+	g.awaitRelief(g.stores[0])
+}

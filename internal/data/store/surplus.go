@@ -81,7 +81,7 @@ func (s *server) shedSurplus(ctx context.Context) error {
 			}
 		}
 		if began.IsZero() {
-			if relieves = needsRelief(s, v); !s.surplusSeen.Swap(false) && !relieves {
+			if relieves = needsRelief(s, v, relieves); !s.surplusSeen.Swap(false) && !relieves {
 				return false
 			}
 			began = time.Now()
