@@ -40,6 +40,24 @@ func (s *Store) Keeps(id uint64, from, end int64) bool {
 	return f != nil && end <= content.Blocks(f.Size) && s.holdsAll(f, from, end)
 }
 
+// HoldsAny reports whether any of blocks [from, end) of a file is on disk.
+func (s *Store) HoldsAny(id uint64, from, end int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.files[id]
+	if f == nil {
+		return false
+	}
+	for end = min(end, content.Blocks(f.Size)); from < end; {
+		first, count := s.unstored(f, from, end)
+		if first > from {
+			return true
+		}
+		from += count
+	}
+	return false
+}
+
 // Columns says how much of a file stays and which of its selections, unless none of it is stored. With forget it first ends those.
 func (s *Store) Columns(id uint64, forget bool) (_ *api.Sparse, byColumn bool) {
 	s.mu.Lock()

@@ -69,3 +69,16 @@ func TestTheColumnsOfASpreadFileAreStagedAndTold(t *testing.T) {
 	waittest.Until(t, "the columns", p.hasColumns(f, some))
 	r.wantOnly(f, some)
 }
+
+func TestStripesThatHaveMovedToAnotherDiskFreeTheirRoom(t *testing.T) {
+	const size = blockstore.MinCapacity
+	r, c, _ := withDisks(t, someDisks(t, size, size, size, size), nil)
+	f := r.add(size)
+	r.read(f)
+	c.stop()
+	r.disks = append(r.disks[1:], r.disks[0])
+	r.restart(c)
+	if r.read(f); r.caches["c0"].Blocks.Used() > size*3/2 {
+		t.Errorf("a file of %d bytes takes %d", size, r.caches["c0"].Blocks.Used())
+	}
+}

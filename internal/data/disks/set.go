@@ -166,6 +166,9 @@ func (s *Set) regroup() {
 		}
 		if t.inUse = well; t == &s.disks {
 			s.consult()
+			for _, d := range well {
+				s.dropStrays(d)
+			}
 		}
 		s.regrouped.Store(true) // for flash too, since the leader then gives all ranks again
 		signal(s.changed)

@@ -51,6 +51,23 @@ func (t *tier) inTurn(n uint64) *disk {
 
 func weigh(d *disk) (string, int64) { return d.Dir, d.Size }
 
+// dropStrays drops a disk's share of a spread file if some of that is now another disk's, since a pin would keep both. The caller holds s.mu alone.
+func (s *Set) dropStrays(d *disk) {
+	if len(s.disks.all) == 1 {
+		return
+	}
+	for _, id := range d.Files() {
+		size := s.spreadSize([]*disk{d}, id)
+		for at := int64(0); at < content.Blocks(size) && size > 0; {
+			owner, until := s.stripeOf(s.disks.inUse, id, size, at)
+			if owner != d && d.HoldsAny(id, at, until) {
+				d.Cede(id)
+			}
+			at = until
+		}
+	}
+}
+
 // openSpread is File for such a file. The caller holds s.mu.
 func (s *Set) openSpread(id uint64, want content.File) *File {
 	for _, d := range s.disks.inUse {
