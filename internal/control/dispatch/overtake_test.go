@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestAnAttemptGivesWayToTheOneThatItReplacedIfThatRanOnFarAhead(t *testing.T) {
@@ -55,4 +56,21 @@ func TestAnAttemptThatGaveUpOnItsSaveIsStoppedWhenTheCachesAreBack(t *testing.T)
 		must(cache.Tell(t.Context(), &api.TellRequest{Incarnation: 1, Seq: 1, Reset_: true}))
 		return g.job(task).Earlier[1].GetAttempt().GetCause() == api.Cause_CAUSE_OUTRUN
 	})
+}
+
+func TestTheNextAttemptIsToldOfTheSaveThatTheLastWasStoppedFor(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 600})
+	g.submit(1)
+	p := g.pilot("p")
+	first := &api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: &api.Usage{Saves: 1, SavedS: 1}}
+	req := &api.SyncRequest{Reports: []*api.Report{first}}
+	bound := func(attempt uint32) *api.Binding {
+		return p.until("it is bound again", req, func(r *api.SyncResponse) bool {
+			return len(r.GetBindings()) > 0 && r.GetBindings()[0].GetId().GetAttempt() == attempt
+		}).GetBindings()[0]
+	}
+	req.Held = []*api.Held{{Id: bound(2).GetId(), Usage: &api.Usage{SavedS: 2}}}
+	first.Usage = &api.Usage{Saves: 24, SavedS: 7200}
+	resume := bound(3).GetResume()
+	bugtest.Shows(t, resume[len(resume)-1].GetSavedS() < 7200, "4301: it does not know of that save, so it does not wait for slow caches", resume)
 }
