@@ -42,6 +42,11 @@ func TestFilesThatFitTheDisksTogetherEvictNoneOfEachOther(t *testing.T) {
 				r.read(f)
 				files = append(files, f)
 			}
+			for i, d := range r.disks {
+				if segments, _ := os.ReadDir(d.Dir + "/segments"); len(segments) == 0 {
+					t.Errorf("disk %d is empty", i)
+				}
+			}
 			r.read(files...)
 			r.wantSent(0, files...)
 		})
