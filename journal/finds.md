@@ -32,6 +32,7 @@ Three more then had `196a37fc`, which holds those fixes, for about 45 minutes. A
 | Fixes to analyses | 4445 to 4454 | 1 | 3 | 6 | 7 |
 | Fixes to pilots | 4460 to 4467 | 0 | 5 | 3 | 3 |
 | Fixes to access and datasets | 4475 to 4483 | 0 | 3 | 6 | 4 |
+| The mends of those finds | 4490 to 4492, 4494 | 0 | 4 | 0 | 3 |
 
 The first three rows fell from 42 finds to 33, and from six of rank 1 to one. Fixes still cause about half of what their testers find.
 The core's tester used the earlier checkers, and wrote none. Their one alarm was the checker's own fault: a held merge's root shows as queued until its parts are done, and is then held before it can run.
