@@ -78,7 +78,7 @@ func (x Survey_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Survey_Step.Descriptor instead.
 func (Survey_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_delivery_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Destination is storage outside the grid, as grid.yaml names it.
@@ -964,6 +964,7 @@ type DeliveryOrder struct {
 	Survey        *Survey                `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`                           // if set, the order is only this
 	Mounts        []string               `protobuf:"bytes,11,rep,name=mounts,proto3" json:"mounts,omitempty"`                           // folders, from the destination's top, at which some store has seen a disk mounted
 	CopyOf        *Destination           `protobuf:"bytes,12,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`             // the order fails if the folder lacks something that it has there
+	Finished      *Finished              `protobuf:"bytes,13,opt,name=finished,proto3" json:"finished,omitempty"`                       // it fails if the folder has a job's files, and not the manifest of such a task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1083,66 @@ func (x *DeliveryOrder) GetCopyOf() *Destination {
 	return nil
 }
 
+func (x *DeliveryOrder) GetFinished() *Finished {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
+// Finished is a task whose delivery has been completed.
+type Finished struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Committed     uint32                 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"` // its manifest has at least so many such jobs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finished) Reset() {
+	*x = Finished{}
+	mi := &file_api_delivery_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finished) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finished) ProtoMessage() {}
+
+func (x *Finished) ProtoReflect() protoreflect.Message {
+	mi := &file_api_delivery_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finished.ProtoReflect.Descriptor instead.
+func (*Finished) Descriptor() ([]byte, []int) {
+	return file_api_delivery_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Finished) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Finished) GetCommitted() uint32 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
 // Survey is one step in finding out whether the stores see the same folder at a destination's path, which then gets a mark.
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1093,7 +1154,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_api_delivery_proto_msgTypes[15]
+	mi := &file_api_delivery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1166,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[15]
+	mi := &file_api_delivery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1179,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{15}
+	return file_api_delivery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Survey) GetStep() Survey_Step {
@@ -1149,7 +1210,7 @@ type TopView struct {
 
 func (x *TopView) Reset() {
 	*x = TopView{}
-	mi := &file_api_delivery_proto_msgTypes[16]
+	mi := &file_api_delivery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1222,7 @@ func (x *TopView) String() string {
 func (*TopView) ProtoMessage() {}
 
 func (x *TopView) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[16]
+	mi := &file_api_delivery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1235,7 @@ func (x *TopView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopView.ProtoReflect.Descriptor instead.
 func (*TopView) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{16}
+	return file_api_delivery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopView) GetProbed() bool {
@@ -1223,7 +1284,7 @@ type Consignment struct {
 
 func (x *Consignment) Reset() {
 	*x = Consignment{}
-	mi := &file_api_delivery_proto_msgTypes[17]
+	mi := &file_api_delivery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1296,7 @@ func (x *Consignment) String() string {
 func (*Consignment) ProtoMessage() {}
 
 func (x *Consignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[17]
+	mi := &file_api_delivery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1309,7 @@ func (x *Consignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consignment.ProtoReflect.Descriptor instead.
 func (*Consignment) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{17}
+	return file_api_delivery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Consignment) GetStored() *Stored {
@@ -1279,13 +1340,14 @@ type DeliveryResult struct {
 	Top           *TopView               `protobuf:"bytes,3,opt,name=top,proto3" json:"top,omitempty"`                // of a survey
 	Removed       *uint32                `protobuf:"varint,4,opt,name=removed,proto3,oneof" json:"removed,omitempty"` // jobs that the folder's manifest lacks because their outputs have been removed
 	Mounts        []string               `protobuf:"bytes,5,rep,name=mounts,proto3" json:"mounts,omitempty"`          // of a claim or a survey: as in the order, all that the store remembers
+	Compared      bool                   `protobuf:"varint,6,opt,name=compared,proto3" json:"compared,omitempty"`     // the store heeds copy_of and finished, which release 0.7 does not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeliveryResult) Reset() {
 	*x = DeliveryResult{}
-	mi := &file_api_delivery_proto_msgTypes[18]
+	mi := &file_api_delivery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1359,7 @@ func (x *DeliveryResult) String() string {
 func (*DeliveryResult) ProtoMessage() {}
 
 func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[18]
+	mi := &file_api_delivery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1372,7 @@ func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryResult.ProtoReflect.Descriptor instead.
 func (*DeliveryResult) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{18}
+	return file_api_delivery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeliveryResult) GetHitch() *Hitch {
@@ -1348,6 +1410,13 @@ func (x *DeliveryResult) GetMounts() []string {
 	return nil
 }
 
+func (x *DeliveryResult) GetCompared() bool {
+	if x != nil {
+		return x.Compared
+	}
+	return false
+}
+
 type Consigned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hitch         *Hitch                 `protobuf:"bytes,1,opt,name=hitch,proto3" json:"hitch,omitempty"`
@@ -1359,7 +1428,7 @@ type Consigned struct {
 
 func (x *Consigned) Reset() {
 	*x = Consigned{}
-	mi := &file_api_delivery_proto_msgTypes[19]
+	mi := &file_api_delivery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1440,7 @@ func (x *Consigned) String() string {
 func (*Consigned) ProtoMessage() {}
 
 func (x *Consigned) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[19]
+	mi := &file_api_delivery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1453,7 @@ func (x *Consigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consigned.ProtoReflect.Descriptor instead.
 func (*Consigned) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{19}
+	return file_api_delivery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Consigned) GetHitch() *Hitch {
@@ -1420,7 +1489,7 @@ type Hitch struct {
 
 func (x *Hitch) Reset() {
 	*x = Hitch{}
-	mi := &file_api_delivery_proto_msgTypes[20]
+	mi := &file_api_delivery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1501,7 @@ func (x *Hitch) String() string {
 func (*Hitch) ProtoMessage() {}
 
 func (x *Hitch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[20]
+	mi := &file_api_delivery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1514,7 @@ func (x *Hitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hitch.ProtoReflect.Descriptor instead.
 func (*Hitch) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{20}
+	return file_api_delivery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hitch) GetReason() string {
@@ -1535,7 +1604,7 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
 	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
-	"\x04task\x18\x04 \x01(\x04R\x04task\"\xac\x03\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\xdb\x03\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1551,7 +1620,11 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x06survey\x18\n" +
 	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\x12\x16\n" +
 	"\x06mounts\x18\v \x03(\tR\x06mounts\x12-\n" +
-	"\acopy_of\x18\f \x01(\v2\x14.tess.v1.DestinationR\x06copyOf\"\xb8\x01\n" +
+	"\acopy_of\x18\f \x01(\v2\x14.tess.v1.DestinationR\x06copyOf\x12-\n" +
+	"\bfinished\x18\r \x01(\v2\x11.tess.v1.FinishedR\bfinished\"<\n" +
+	"\bFinished\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\rR\tcommitted\"\xb8\x01\n" +
 	"\x06Survey\x12(\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x14.tess.v1.Survey.StepR\x04step\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\tR\x05probe\"n\n" +
@@ -1573,13 +1646,14 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vConsignment\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1c\n" +
 	"\tsubfolder\x18\x02 \x01(\tR\tsubfolder\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xcf\x01\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xeb\x01\n" +
 	"\x0eDeliveryResult\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x120\n" +
 	"\tconsigned\x18\x02 \x03(\v2\x12.tess.v1.ConsignedR\tconsigned\x12\"\n" +
 	"\x03top\x18\x03 \x01(\v2\x10.tess.v1.TopViewR\x03top\x12\x1d\n" +
 	"\aremoved\x18\x04 \x01(\rH\x00R\aremoved\x88\x01\x01\x12\x16\n" +
-	"\x06mounts\x18\x05 \x03(\tR\x06mountsB\n" +
+	"\x06mounts\x18\x05 \x03(\tR\x06mounts\x12\x1a\n" +
+	"\bcompared\x18\x06 \x01(\bR\bcomparedB\n" +
 	"\n" +
 	"\b_removed\"j\n" +
 	"\tConsigned\x12$\n" +
@@ -1610,7 +1684,7 @@ func file_api_delivery_proto_rawDescGZIP() []byte {
 }
 
 var file_api_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_delivery_proto_goTypes = []any{
 	(Survey_Step)(0),                 // 0: tess.v1.Survey.Step
 	(*Destination)(nil),              // 1: tess.v1.Destination
@@ -1628,45 +1702,47 @@ var file_api_delivery_proto_goTypes = []any{
 	(*WhereaboutsRequest)(nil),       // 13: tess.v1.WhereaboutsRequest
 	(*WhereaboutsResponse)(nil),      // 14: tess.v1.WhereaboutsResponse
 	(*DeliveryOrder)(nil),            // 15: tess.v1.DeliveryOrder
-	(*Survey)(nil),                   // 16: tess.v1.Survey
-	(*TopView)(nil),                  // 17: tess.v1.TopView
-	(*Consignment)(nil),              // 18: tess.v1.Consignment
-	(*DeliveryResult)(nil),           // 19: tess.v1.DeliveryResult
-	(*Consigned)(nil),                // 20: tess.v1.Consigned
-	(*Hitch)(nil),                    // 21: tess.v1.Hitch
-	(*Stored)(nil),                   // 22: tess.v1.Stored
-	(*Member)(nil),                   // 23: tess.v1.Member
+	(*Finished)(nil),                 // 16: tess.v1.Finished
+	(*Survey)(nil),                   // 17: tess.v1.Survey
+	(*TopView)(nil),                  // 18: tess.v1.TopView
+	(*Consignment)(nil),              // 19: tess.v1.Consignment
+	(*DeliveryResult)(nil),           // 20: tess.v1.DeliveryResult
+	(*Consigned)(nil),                // 21: tess.v1.Consigned
+	(*Hitch)(nil),                    // 22: tess.v1.Hitch
+	(*Stored)(nil),                   // 23: tess.v1.Stored
+	(*Member)(nil),                   // 24: tess.v1.Member
 }
 var file_api_delivery_proto_depIdxs = []int32{
 	9,  // 0: tess.v1.QuotaResponse.rows:type_name -> tess.v1.QuotaRow
 	12, // 1: tess.v1.ListDestinationsResponse.destinations:type_name -> tess.v1.OpenDestination
-	18, // 2: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
+	19, // 2: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
 	1,  // 3: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
-	18, // 4: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
-	16, // 5: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
+	19, // 4: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
+	17, // 5: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
 	1,  // 6: tess.v1.DeliveryOrder.copy_of:type_name -> tess.v1.Destination
-	0,  // 7: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
-	22, // 8: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
-	21, // 9: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
-	20, // 10: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
-	17, // 11: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
-	21, // 12: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
-	23, // 13: tess.v1.Consigned.files:type_name -> tess.v1.Member
-	5,  // 14: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
-	6,  // 15: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
-	7,  // 16: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
-	10, // 17: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
-	13, // 18: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
-	3,  // 19: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
-	4,  // 20: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
-	8,  // 21: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
-	11, // 22: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
-	14, // 23: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 7: tess.v1.DeliveryOrder.finished:type_name -> tess.v1.Finished
+	0,  // 8: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
+	23, // 9: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
+	22, // 10: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
+	21, // 11: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
+	18, // 12: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
+	22, // 13: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
+	24, // 14: tess.v1.Consigned.files:type_name -> tess.v1.Member
+	5,  // 15: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
+	6,  // 16: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
+	7,  // 17: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
+	10, // 18: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
+	13, // 19: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
+	3,  // 20: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
+	4,  // 21: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
+	8,  // 22: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
+	11, // 23: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
+	14, // 24: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_delivery_proto_init() }
@@ -1675,14 +1751,14 @@ func file_api_delivery_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
-	file_api_delivery_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_delivery_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_delivery_proto_rawDesc), len(file_api_delivery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -55,4 +56,64 @@ func TestATaskThatEndedWithNoOutputHoldsNoDestination(t *testing.T) {
 	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
 	g.Run("cancel", g.submit("sleep 1000", "--deliver", "disk:skim", "--drop-copies"))
 	g.amend(func(l *api.Layout) { l.Destinations[0].Name = "eos" })
+}
+
+// halfDelivered returns a task of which one job has been delivered, and what lets the other commit.
+func (d depot) halfDelivered(flags ...string) (task string, finish func()) {
+	task = d.submit("echo {job} >o; test {job} = 0 || test $TESS_ATTEMPT -gt 1 || sleep 1000", append([]string{"--count", "2", "--deliver", "disk:skim"}, flags...)...)
+	d.comesToSay("1 job delivered", "why", task)
+	d.comesToSay("running", "why", task+".1")
+	return task, func() {
+		d.Run("hold", task+".1")
+		d.Run("release", task+".1")
+		d.Run("wait", task)
+	}
+}
+
+func (d depot) moveTo(ctx context.Context, url string) error {
+	layout := must(d.Admin.Admin.GetDirectory(ctx, &api.GetDirectoryRequest{})).GetLayout()
+	layout.Destinations[0].Url = url
+	_, err := d.Admin.Admin.Apply(ctx, &api.ApplyRequest{Layout: layout})
+	return err
+}
+
+func TestADestinationDoesNotMoveToAStaleCopy(t *testing.T) {
+	t.Parallel()
+	g, stale, lacking, whole := startDepot(t, 0), t.TempDir(), t.TempDir(), t.TempDir()
+	_, finish := g.halfDelivered()
+	must(0, os.CopyFS(stale, os.DirFS(g.disk)))
+	finish()
+	must(0, os.CopyFS(lacking, os.DirFS(g.disk)))
+	g.submit("echo >o", "--wait", "--deliver", "disk:used")
+	must(0, errors.Join(os.RemoveAll(g.disk+"/used/0"), os.Remove(g.disk+"/used/manifest.json"), os.CopyFS(whole, os.DirFS(g.disk)))) // as its owner may
+	if g.moveTo(t.Context(), stale) == nil || g.moveTo(t.Context(), lacking) == nil {
+		t.Fatal("it has moved to a copy that lacks what the old url has")
+	}
+	if must(0, os.Rename(g.disk, g.disk+".away")); g.moveTo(t.Context(), stale) == nil {
+		t.Fatal("it has moved to a stale copy while the old url was out of reach")
+	}
+	must(0, g.moveTo(t.Context(), whole))
+}
+
+func TestOnlyCopiesAreNotTakenForDeletedWhileTheOldURLIsAway(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim", "--drop-copies")
+	left := g.submit("echo >o", "--wait", "--deliver", "disk:left", "--drop-copies")
+	must(0, errors.Join(os.CopyFS(next+"/skim", os.DirFS(g.disk+"/skim")), os.Rename(g.disk, g.disk+".away")))
+	if g.moveTo(t.Context(), next) == nil {
+		t.Fatal("it has moved")
+	}
+	g.Run("rm", left)
+	must(0, g.moveTo(t.Context(), next))
+}
+
+func TestAnOpenDeliveryBeginsAgainAtANewURL(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	_, finish := g.halfDelivered()
+	must(0, errors.Join(os.CopyFS(next, os.DirFS(g.disk)), os.RemoveAll(next+"/skim/0"), os.Rename(g.disk, g.disk+".away"), g.moveTo(t.Context(), next)))
+	finish()
+	must(os.Stat(next + "/skim/0/o"))
 }

@@ -36,6 +36,7 @@ type flow struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	user            string
+	url             string // the destination's. At another, a new flow begins.
 
 	taken    map[uint32]bool // jobs that are loads, are refused, or are done and not yet logged
 	loads    int
@@ -57,7 +58,12 @@ type flow struct {
 func newFlow(p *planner, d *queue.Delivery) *flow {
 	f := &flow{Delivery: d, p: p, taken: map[uint32]bool{}, described: map[uint32][]byte{}, advance: &queue.Advance{}}
 	f.ctx, f.cancel = context.WithCancel(p.ctx)
+	f.url = f.destination().GetUrl()
 	return f
+}
+
+func (f *flow) destination() *api.Destination {
+	return f.p.Front.Directory().Destination(f.GetDestination())
 }
 
 func (f *flow) stir() { f.p.stirred[f] = true }
@@ -80,9 +86,11 @@ func (f *flow) tell(delay string) {
 
 // order is the flow's part of one.
 func (f *flow) order() (*api.DeliveryOrder, error) {
-	to := f.p.Front.Directory().Destination(f.GetDestination())
+	to := f.destination()
 	if to == nil {
 		return nil, fmt.Errorf("grid.yaml no longer has the destination %s", f.GetDestination())
+	} else if to.GetUrl() != f.url {
+		return nil, fmt.Errorf("%s has just been given a new url", f.GetDestination())
 	}
 	return &api.DeliveryOrder{
 		Destination: to, Folder: f.GetFolder(), SoleCopy: f.GetDropCopies(), Owner: results.Mark(f.GetTask(), f.p.Front.Node.Authority().Certificate),
@@ -92,6 +100,12 @@ func (f *flow) order() (*api.DeliveryOrder, error) {
 // look takes the next step. It reads a page for each 256 jobs at worst, so a flow of millions is looked at seldom.
 func (f *flow) look() {
 	if f.busy || f.resting || f.ctx.Err() != nil || f.loads > f.window()/2 {
+		return
+	}
+	if f.destination().GetUrl() != f.url {
+		delete(f.p.unlogged, f)
+		f.end()
+		f.p.follow(f.GetTask())
 		return
 	}
 	began := time.Now()
@@ -125,8 +139,10 @@ func (f *flow) read(r pebble.Reader) error {
 	}
 	f.user, f.ended, f.advance.Retries = s.GetUser(), queue.HasEnded(s), uint32(len(chain)-1)
 	switch left := int(s.GetCommitted()) - int(all[i].GetJobs()) - len(f.taken); {
-	case s.GetCommitted() > 0 && !all[i].GetClaimed():
+	case s.GetCommitted() > 0 && (!all[i].GetClaimed() || cmp.Or(all[i].GetUrl(), f.url) != f.url):
 		f.alone(f.claim, func() { f.advance.Claimed = true })
+	case all[i].GetClaimed() && all[i].GetUrl() == "" && f.url != "" && f.p.Front.Known(queue.Mended): // release 0.7 has begun it
+		f.alone(func() error { return nil }, func() { f.advance.Claimed = true })
 	case left > 0 && f.refused < mostRefused:
 		return f.take(chain, min(left, f.window()-f.loads))
 	case len(f.taken) > f.refused:
@@ -265,7 +281,10 @@ func (f *flow) rest(why error) {
 func (f *flow) takeAdvance() *queue.Advance {
 	a := f.advance
 	a.Task, a.Number, f.advance = f.GetTask(), f.GetNumber(), &queue.Advance{Retries: a.GetRetries()}
-	if to := f.p.Front.Directory().Destination(f.GetDestination()); f.GetDropCopies() && f.p.mayDrop(to) {
+	if f.p.Front.Known(queue.Mended) {
+		a.Url = f.url
+	}
+	if to := f.destination(); f.GetDropCopies() && f.p.mayDrop(to) {
 		a.Region = to.GetRegion()
 	} else {
 		a.Jobs, a.ReadBack = append(a.Jobs, a.ReadBack...), nil

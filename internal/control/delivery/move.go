@@ -4,49 +4,81 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/results"
 )
 
-// mostSought bounds the folders of each kind that are looked for at a destination's new url.
+// mostSought bounds the folders of each kind that are looked for in vain, before a url is taken to have none.
 const mostSought = 256
 
 // A move is a new url for a destination.
 type move struct {
 	*Service
 	from, to *api.Destination
+	anyOld   bool // some folder is seen at the old url
 }
 
-// CheckMove refuses a new url for a destination, if the folders that have only copies have not gone there, or a copy of a folder may yet be outdated.
-// One that is at neither url may have been deleted by its owner, and does not count if some other has moved.
+// CheckMove refuses a new url for a destination, if the folders that have only copies have not gone there, or what is there is a copy that is or may become outdated.
+// A url with none of the folders is taken for new storage. from is nil if the destination is being added, perhaps again.
 func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) error {
-	var open, sole []*queue.Delivery
+	var sole, others []*queue.Delivery
 	if err := svc.eachClaimed(func(d *queue.Delivery) bool {
-		if here := d.GetDestination() == to.GetName(); here && !d.GetClosed() {
-			open = append(open, d)
-		} else if here && hasOnlyCopies(d) {
+		if here := d.GetDestination() == to.GetName(); here && hasOnlyCopies(d) {
 			sole = append(sole, d)
+		} else if here {
+			others = append(others, d)
 		}
 		return true
 	}); err != nil {
 		return err
 	}
-	sought := slices.Concat(spread(open), spread(sole))
-	missing, refusals := make([]error, len(sought)), make([]error, len(sought))
-	var all sync.WaitGroup
-	for i, d := range sought {
-		all.Go(func() { missing[i], refusals[i] = move{svc, from, to}.check(ctx, d) })
+	m, sample := move{Service: svc, from: from, to: to}, slices.Concat(spread(sole), spread(others))
+	absence := m.findAny(ctx, to, sample)
+	if absence != nil && len(sole) > 0 {
+		return leftBehind(sole[0], absence)
+	} else if absence != nil {
+		return ctx.Err()
 	}
-	all.Wait()
-	if i := slices.IndexFunc(sought, hasOnlyCopies); i >= 0 && !slices.Contains(missing, nil) {
-		return leftBehind(sought[i], missing[i])
+	m.anyOld = from != nil && m.findAny(ctx, from, sample) == nil
+	if err := each(ctx, sole, m.check); err != nil {
+		return err
 	}
-	return cmp.Or(append(refusals, ctx.Err())...)
+	return cmp.Or(each(ctx, others, m.check), ctx.Err())
+}
+
+// each stops at the first error.
+func each(ctx context.Context, all []*queue.Delivery, do func(context.Context, *queue.Delivery) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(turnsAtOnce / 2) // the rest are for deliveries
+	for i := 0; i < len(all) && ctx.Err() == nil; i++ {
+		group.Go(func() error { return do(ctx, all[i]) })
+	}
+	return group.Wait()
+}
+
+// findAny returns nil if one of some folders is at a url, and otherwise why the first is not.
+func (m move) findAny(ctx context.Context, at *api.Destination, some []*queue.Delivery) (absence error) {
+	found := errors.New("found")
+	if each(ctx, some, func(ctx context.Context, d *queue.Delivery) error {
+		err := m.try(ctx, d, &api.DeliveryOrder{Destination: at})
+		if err == nil {
+			return found
+		} else if d == some[0] {
+			absence = err
+		}
+		return nil
+	}) != nil {
+		return nil
+	}
+	return absence
 }
 
 func hasOnlyCopies(d *queue.Delivery) bool { return d.GetDropCopies() && d.GetJobs() > 0 }
@@ -60,33 +92,67 @@ func spread(all []*queue.Delivery) []*queue.Delivery {
 }
 
 func leftBehind(d *queue.Delivery, why error) error {
-	return fmt.Errorf("%s has the only copy of the outputs of task %d, and is not whole at the new url (%w): "+
-		"first copy all there, hidden files too, or remove such tasks", d.To(), d.GetTask(), why)
+	if hasOnlyCopies(d) {
+		return fmt.Errorf("%s has the only copy of the outputs of task %d, and is not whole at the new url (%w): "+
+			"first copy all there, hidden files too, or remove such tasks", d.To(), d.GetTask(), why)
+	}
+	return fmt.Errorf("task %d has been delivered to %s, which is not whole at the new url (%w): first copy all there, hidden files too, "+
+		"or forget that delivery with `tess export %[1]d %[2]s --cancel`, or give the new storage a name of its own", d.GetTask(), d.To(), why)
 }
 
-// check says why a delivery's folder is not found at the new url, if so, and why that delivery forbids the move, if it does.
-func (m move) check(ctx context.Context, d *queue.Delivery) (missing, refusal error) {
-	try := func(order *api.DeliveryOrder) error {
-		order.Folder, order.Owner = d.GetFolder()+order.GetFolder(), results.Mark(d.GetTask(), m.Front.Node.Authority().Certificate)
-		_, err := m.inTurn(ctx, order.GetDestination(), nil, func(store string) error {
-			_, err := m.ask(ctx, store, order, nil)
-			return err
-		})
-		return err
-	}
-	missing = try(&api.DeliveryOrder{Destination: m.to})
-	switch probe := "/.tess-parts/" + rand.Text(); {
-	case missing != nil && !d.GetDropCopies(), try(&api.DeliveryOrder{Destination: m.from}) != nil:
-	case missing != nil:
-		refusal = leftBehind(d, missing)
-	case d.GetClosed():
-		if err := try(&api.DeliveryOrder{Destination: m.to, CopyOf: m.from}); err != nil {
-			refusal = leftBehind(d, err)
+// try has an order carried out in a delivery's folder.
+func (m move) try(ctx context.Context, d *queue.Delivery, order *api.DeliveryOrder) error {
+	order.Folder, order.Owner = d.GetFolder()+order.GetFolder(), results.Mark(d.GetTask(), m.Front.Node.Authority().Certificate)
+	_, err := m.inTurn(ctx, order.GetDestination(), nil, func(store string) error {
+		result, err := m.ask(ctx, store, order, nil)
+		if err == nil && (order.GetCopyOf() != nil || order.GetFinished() != nil) && !result.GetCompared() {
+			return fmt.Errorf("%s must be upgraded before it can tell", store)
 		}
-	case try(&api.DeliveryOrder{Destination: m.to, Folder: probe, Claim: true}) != nil, try(&api.DeliveryOrder{Destination: m.from, Folder: probe}) != nil:
+		return err
+	})
+	return err
+}
+
+// check says why a delivery forbids the move, if it does.
+func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
+	try := func(order *api.DeliveryOrder) error { return m.try(ctx, d, order) }
+	missing, atOld := try(&api.DeliveryOrder{Destination: m.to}), m.anyOld && try(&api.DeliveryOrder{Destination: m.from}) == nil
+	switch probe := "/.tess-parts/" + rand.Text(); {
+	case missing != nil && (atOld || hasOnlyCopies(d) && !m.anyOld):
+		err = missing
+	case missing != nil: // its owner has deleted it
+	case atOld && d.GetClosed():
+		err = try(&api.DeliveryOrder{Destination: m.to, CopyOf: m.from})
+	case atOld && (try(&api.DeliveryOrder{Destination: m.to, Folder: probe, Claim: true}) != nil || try(&api.DeliveryOrder{Destination: m.from, Folder: probe}) != nil):
 		// So the two urls are not doors to one storage.
-		refusal = fmt.Errorf("task %d is being delivered to %s, so the copy at the new url may lack jobs: let that end or give it up, and copy again; "+
+		return fmt.Errorf("task %d is being delivered to %s, so the copy at the new url may lack jobs: let that end or give it up, and copy again; "+
 			"or else put the old url out of the stores' reach before you copy for the last time", d.GetTask(), d.To())
+	case d.GetClosed() && d.GetStopped() == "":
+		finished := &api.Finished{Task: d.GetTask()}
+		if finished.Committed, err = m.leastListed(d.GetTask()); err == nil {
+			err = try(&api.DeliveryOrder{Destination: m.to, Finished: finished})
+		}
 	}
-	return missing, refusal
+	if err != nil {
+		return leftBehind(d, err)
+	}
+	return nil
+}
+
+// leastListed returns a count of committed jobs that only the last of a task's manifests reaches.
+func (m move) leastListed(task uint64) (jobs uint32, _ error) {
+	err := m.Front.Log.View(func(r pebble.Reader) error {
+		chain, err := queue.ReadChain(r, task)
+		if err != nil || len(chain) == 1 {
+			return err
+		}
+		return chain.Each(0, queue.Committed, func(v *queue.View, number uint32) (bool, error) {
+			job, err := v.Job(number)
+			if err == nil && !job.Plan.GetIntermediate() {
+				jobs++
+			}
+			return true, err
+		})
+	})
+	return jobs, err
 }

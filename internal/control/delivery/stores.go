@@ -108,6 +108,8 @@ func carriers(to *api.Destination, holders, live []*api.Node, tried []string) []
 	return nil
 }
 
+const turnsAtOnce = 16
+
 // A gate is what the flows to one destination share for their marks and manifests.
 type gate struct {
 	turns *semaphore.Weighted
@@ -116,8 +118,7 @@ type gate struct {
 
 // inTurn has one store after another do something at a destination, until one succeeds. It returns all that it has tried.
 func (svc *Service) inTurn(ctx context.Context, to *api.Destination, tried []string, do func(store string) error) ([]string, error) {
-	const atOnce = 16
-	shared, _ := svc.gates.LoadOrStore(to.GetName(), &gate{turns: semaphore.NewWeighted(atOnce)})
+	shared, _ := svc.gates.LoadOrStore(to.GetName(), &gate{turns: semaphore.NewWeighted(turnsAtOnce)})
 	g, free := shared.(*gate), len(tried) == 0
 	if err := g.turns.Acquire(ctx, 1); err != nil {
 		return nil, err

@@ -299,6 +299,11 @@ func (s delivering) advance(c *Delivered) {
 		if !s.Get(deliveryKeys(a.GetTask()).U32(a.GetNumber()), d) || d.GetClosed() {
 			continue
 		}
+		if url := a.GetUrl(); url != "" && cmp.Or(d.GetUrl(), url) != url {
+			s.DeleteAll(d.deliveredKeys())
+			d.Jobs, d.Bytes, d.Removed = 0, 0, 0
+		}
+		d.Url = cmp.Or(a.GetUrl(), d.GetUrl())
 		s.mark(d, slices.Concat(a.GetJobs(), a.GetReadBack()))
 		chain := append([]uint64{d.GetTask()}, s.progressOf(d.GetTask()).GetRetries()...)
 		if d.GetDropCopies() {

@@ -105,6 +105,7 @@ func (w *world) commands(t *rapid.T) map[protoreflect.Name]func() proto.Message 
 		},
 		"delivered": func() proto.Message {
 			a := &Advance{Task: task(), Number: 1 + few()/2, Jobs: []uint32{few()}, ReadBack: []uint32{few()}, Claimed: coin(), Close: coin(), Retries: few()}
+			a.Url = []string{"", "/old", "/new"}[few()%3]
 			return &Delivered{Advances: []*Advance{a}}
 		},
 		"prolong":      func() proto.Message { return &Prolong{Task: task(), KeepMs: int64(few())*time.Hour.Milliseconds() - 1} },

@@ -658,6 +658,7 @@ type Delivery struct {
 	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`   // nothing is left to do, until a retry
 	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`  // why it was closed with something left
 	Removed          uint32                 `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"` // of its jobs, those that the folder lacks because their outputs had been removed
+	Url              string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`          // the destination's, when its jobs were done; empty if that is not known
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -776,6 +777,13 @@ func (x *Delivery) GetRemoved() uint32 {
 	return 0
 }
 
+func (x *Delivery) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
 // Export opens a delivery, or forgets one.
 type Export struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -888,6 +896,7 @@ type Advance struct {
 	Region        string                 `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`    // of the destination, and so from now on of what has been read back
 	Removed       uint32                 `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"` // how many of jobs had no outputs left to copy
 	Found         uint32                 `protobuf:"varint,12,opt,name=found,proto3" json:"found,omitempty"`     // how many such jobs, of all so far, the folder has turned out to hold
+	Url           string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`          // the destination's, for all this. What the delivery has done at another no longer counts.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1013,13 @@ func (x *Advance) GetFound() uint32 {
 		return x.Found
 	}
 	return 0
+}
+
+func (x *Advance) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
 }
 
 // Prolong puts off a task's expiry.
@@ -5379,7 +5395,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"DropCopies\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xcf\x02\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xe1\x02\n" +
 	"\bDelivery\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x1f\n" +
@@ -5394,12 +5410,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06closed\x18\n" +
 	" \x01(\bR\x06closed\x12\x18\n" +
 	"\astopped\x18\v \x01(\tR\astopped\x12\x18\n" +
-	"\aremoved\x18\f \x01(\rR\aremoved\"U\n" +
+	"\aremoved\x18\f \x01(\rR\aremoved\x12\x10\n" +
+	"\x03url\x18\r \x01(\tR\x03url\"U\n" +
 	"\x06Export\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"?\n" +
 	"\tDelivered\x122\n" +
-	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xa8\x02\n" +
+	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xba\x02\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -5413,7 +5430,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06region\x18\n" +
 	" \x01(\tR\x06region\x12\x18\n" +
 	"\aremoved\x18\v \x01(\rR\aremoved\x12\x14\n" +
-	"\x05found\x18\f \x01(\rR\x05found\"6\n" +
+	"\x05found\x18\f \x01(\rR\x05found\x12\x10\n" +
+	"\x03url\x18\r \x01(\tR\x03url\"6\n" +
 	"\aProlong\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x03R\x06keepMs\"4\n" +

@@ -16,7 +16,7 @@ import (
 func (s *Service) checkMoves(ctx context.Context, next *api.Layout) error {
 	state, err := s.latest(ctx)
 	for _, to := range next.GetDestinations() {
-		if from := state.GetDirectory().Destination(to.GetName()); from != nil && from.GetUrl() != to.GetUrl() && s.MayMoveDestination != nil {
+		if from := state.GetDirectory().Destination(to.GetName()); err == nil && from.GetUrl() != to.GetUrl() && s.MayMoveDestination != nil {
 			if err := s.MayMoveDestination(ctx, from, to); err != nil {
 				return connect.NewError(connect.CodeFailedPrecondition, err)
 			}

@@ -140,7 +140,7 @@ func (c *Courier) Deliver(r *http.Request, beat *liveness.Heartbeat) ([]byte, er
 	if t.markSeen { // a disk may have been unmounted meanwhile, and a maintenance page differs from every file
 		err = cmp.Or(t.checkMark(r.Context()), err)
 	}
-	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err), Removed: t.removed, Mounts: *t.mounts.Load()})
+	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err), Removed: t.removed, Mounts: *t.mounts.Load(), Compared: true})
 }
 
 func hitch(err error) *api.Hitch {
@@ -183,6 +183,8 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 			return nil, t.putManifest(ctx, rest)
 		} else if t.order.GetCopyOf() != nil {
 			return nil, d.look(ctx, t.patience(), t.checkCopy)
+		} else if t.order.GetFinished() != nil {
+			return nil, t.checkFinished(ctx)
 		}
 	}
 	orders := t.order.GetConsignments()
@@ -243,7 +245,7 @@ func (t *trip) checkFree(ctx context.Context) error {
 			return err
 		}
 	}
-	found, err := t.folder.Find(ctx, func(entry string) bool { return results.Owns(entry) && !strings.HasPrefix(entry, ".") })
+	found, err := t.folder.Find(ctx, isShown)
 	if found == "" {
 		return err
 	}
@@ -255,6 +257,9 @@ func (t *trip) checkFree(ctx context.Context) error {
 	}
 	return mark.Close() // it has been claimed meanwhile
 }
+
+// isShown reports whether an entry of a task's folder is a job's folder or the manifest.
+func isShown(entry string) bool { return results.Owns(entry) && !strings.HasPrefix(entry, ".") }
 
 // isAnothers reports whether the folder has some task's mark, or is no folder.
 func (t *trip) isAnothers(ctx context.Context) bool {

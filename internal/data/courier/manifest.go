@@ -75,7 +75,7 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 
 // checkOlder refuses unless the manifest in the folder is the task's own, from before it had so many committed jobs.
 func (t *trip) checkOlder(ctx context.Context, jobs int) error {
-	had, err := t.countCommitted(ctx)
+	had, err := t.countCommitted(ctx, t.order.GetManifestOf())
 	if err == nil && (had < 0 || had > jobs || had == jobs && !t.order.GetRetried() && *t.removed == 0) {
 		return fmt.Errorf("a different %s is there, and %w", results.ManifestName, destination.ErrTaken)
 	}
@@ -85,7 +85,7 @@ func (t *trip) checkOlder(ctx context.Context, jobs int) error {
 // stillStands reports whether the folder's manifest is the task's own from before some jobs' outputs were removed from the grid, and their
 // files are still as it lists them. It then says more than a new one could. lacks counts the removed jobs that it does not list either.
 func (t *trip) stillStands(ctx context.Context, jobs int, removed map[uint32]bool) (stands bool, lacks int, err error) {
-	if had, err := t.countCommitted(ctx); had != jobs || err != nil {
+	if had, err := t.countCommitted(ctx, t.order.GetManifestOf()); had != jobs || err != nil {
 		return false, 0, err
 	}
 	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
@@ -114,11 +114,26 @@ func (t *trip) stillStands(ctx context.Context, jobs int, removed map[uint32]boo
 	return err == nil && 0 <= lacks && lacks < len(removed), lacks, err
 }
 
-func (t *trip) countCommitted(ctx context.Context) (int, error) {
+// checkFinished fails for a copy of the folder that was made before its delivery was completed. One that its owner has emptied passes.
+func (t *trip) checkFinished(ctx context.Context) error {
+	want := t.order.GetFinished()
+	had, err := t.countCommitted(ctx, want.GetTask())
+	if errors.Is(err, fs.ErrNotExist) {
+		var found string
+		if found, err = t.folder.Find(ctx, isShown); found != "" {
+			return fmt.Errorf("it has %s, and no %s", found, results.ManifestName)
+		}
+	} else if err == nil && had < int(want.GetCommitted()) {
+		return fmt.Errorf("its %s is not the last", results.ManifestName)
+	}
+	return err
+}
+
+func (t *trip) countCommitted(ctx context.Context, task uint64) (int, error) {
 	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
 	if err != nil {
 		return 0, err
 	}
 	defer text.Close()
-	return results.CountCommitted(text, t.order.GetManifestOf())
+	return results.CountCommitted(text, task)
 }
