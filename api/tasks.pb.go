@@ -3866,6 +3866,7 @@ type AddDatasetRequest struct {
 	FromTasks     []uint64          `protobuf:"varint,31,rep,packed,name=from_tasks,json=fromTasks,proto3" json:"from_tasks,omitempty"`                                         // complete tasks; the outputs of several are named TASK.JOB/NAME
 	Extends       uint32            `protobuf:"varint,32,opt,name=extends,proto3" json:"extends,omitempty"`                                                                     // with from_tasks: keep the files of this version, which must still be the newest
 	AllowOverlap  bool              `protobuf:"varint,33,opt,name=allow_overlap,json=allowOverlap,proto3" json:"allow_overlap,omitempty"`                                       // though two of the tasks have read the same file
+	ReplaceMeta   bool              `protobuf:"varint,34,opt,name=replace_meta,json=replaceMeta,proto3" json:"replace_meta,omitempty"`                                          // with extends: `meta` is meant for the old files too, whatever it changes
 	Meta          map[string]string `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // that of the last request counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4016,6 +4017,13 @@ func (x *AddDatasetRequest) GetExtends() uint32 {
 func (x *AddDatasetRequest) GetAllowOverlap() bool {
 	if x != nil {
 		return x.AllowOverlap
+	}
+	return false
+}
+
+func (x *AddDatasetRequest) GetReplaceMeta() bool {
+	if x != nil {
+		return x.ReplaceMeta
 	}
 	return false
 }
@@ -5815,7 +5823,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
-	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\xf6\x04\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x99\x05\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
@@ -5835,7 +5843,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
 	"from_tasks\x18\x1f \x03(\x04R\tfromTasks\x12\x18\n" +
 	"\aextends\x18  \x01(\rR\aextends\x12#\n" +
-	"\rallow_overlap\x18! \x01(\bR\fallowOverlap\x129\n" +
+	"\rallow_overlap\x18! \x01(\bR\fallowOverlap\x12!\n" +
+	"\freplace_meta\x18\" \x01(\bR\vreplaceMeta\x129\n" +
 	"\x04meta\x18\xac\x02 \x03(\v2$.tess.v1.AddDatasetRequest.MetaEntryR\x04meta\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -22,6 +22,7 @@ type Production struct {
 	Glob         string // which outputs; empty is all but stdout and stderr, or those that the extended version took
 	Extend       bool   // keep the files of the newest version too
 	AllowOverlap bool   // though two of the tasks have read the same file
+	ReplaceMeta  bool   // with Extend: the metadata is meant for the old files too, whatever it changes
 }
 
 // AddProduction makes a dataset of a production. If colleagues extend one at the same time, it gets the outputs of them all.
@@ -29,7 +30,7 @@ func (c *Client) AddProduction(ctx context.Context, name string, p Production) (
 	if len(p.Tasks) == 1 && !p.Extend {
 		return c.AddOutputs(ctx, name, p.Tasks[0], p.Glob)
 	}
-	req := &api.AddDatasetRequest{Name: name, FromTasks: p.Tasks, Glob: p.Glob, AllowOverlap: p.AllowOverlap, Key: NewKey()}
+	req := &api.AddDatasetRequest{Name: name, FromTasks: p.Tasks, Glob: p.Glob, AllowOverlap: p.AllowOverlap, ReplaceMeta: p.ReplaceMeta, Key: NewKey()}
 	if !p.Extend {
 		return c.add(ctx, req)
 	}

@@ -44,6 +44,7 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 	cmd.Flags().Var(&tasks, "from-task", "take the outputs of this complete `TASK`; may repeat")
 	extend := cmd.Flags().Bool("extend", false, "with --from-task, keep the files of the newest version too, and pick outputs by its --glob")
 	overlap := cmd.Flags().Bool("allow-overlap", false, "with --from-task, join tasks that have read the same file")
+	replace := cmd.Flags().Bool("replace-meta", false, "with --extend, the new --meta is meant for the old files too, though it changes more than a total")
 	group := groupFlag(cmd)
 	glob := cmd.Flags().String("glob", "", "with --from-task, only the outputs that match `GLOB` (default all but stdout and stderr)")
 	skipEmpty := cmd.Flags().Bool("skip-empty-folders", false, "take the empty folders below the paths for unused ones, and not for disks that are not mounted")
@@ -56,6 +57,9 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 		}
 		if cmd.Flags().Changed("expect-files") && *expect == 0 {
 			return errors.New("--expect-files must be at least 1, since a dataset cannot be empty")
+		}
+		if *replace && !*extend {
+			return errors.New("--replace-meta goes with --extend")
 		}
 		for _, name := range []string{"glob", "extend", "allow-overlap"} {
 			if cmd.Flags().Changed(name) && len(tasks) == 0 {
@@ -72,7 +76,7 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 		c = c.Expecting(*expect).ForGroup(*group)
 		switch {
 		case len(tasks) > 0:
-			production := client.Production{Glob: *glob, Extend: *extend, AllowOverlap: *overlap}
+			production := client.Production{Glob: *glob, Extend: *extend, AllowOverlap: *overlap, ReplaceMeta: *replace}
 			if production.Tasks, err = taskNumbers("from-task", tasks); err != nil {
 				return usageError{err}
 			}

@@ -6,8 +6,12 @@
 
 **Cause.** The fix of [3314](3314-extend-splits-merge.md).
 
-**Fix.** **Open.** A second era with a new sum of weights is typed in just the same way, and must be joined. Telling the two apart needs the user's word, and refusing both would refuse the manual's use.
+**Fix.** An extension from a dataset of another name, or from none, is refused if its `--meta` would change a value of the old files. The message gives both ways on: a name of its own, or `--replace-meta`.
+A total that grows is accepted, since that is how a second era is added. A total is known by its key, such as `sumw` or `nevents`; any other key costs only the refusal.
+Keeping the samples apart was rejected, since the old files would still get the new cross section.
 
-**Test.** `TestAnExtendedDatasetStaysOneSample`, whose last part is expected to fail.
+Two samples whose only metadata is a total, the second's being larger, are typed exactly as two eras are. They are joined, as the manual says and the command prints.
 
-**Cost.** None.
+**Test.** `TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame`.
+
+**Cost.** A flag and a field of the request. Correcting a value in an extension needs that flag.

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 // eras makes a dataset of one file for each name, which holds that name.
@@ -65,12 +64,26 @@ func TestAnExtendedDatasetStaysOneSample(t *testing.T) {
 	g.Run("dataset", "add", "apart", "--from-task", early, "--from-task", late, "--glob", "skim.txt")
 	g.Run("dataset", "add", "apart", "--extend", "--from-task", last)
 	g.merges(map[string]string{"early": "early", "late": "late", "last": "last"}, "--dataset", "apart")
+}
 
-	t.Run("with another value", func(t *testing.T) {
-		g.Run("dataset", "add", "mc", "--from-task", early, "--meta", "xsec=1")
-		_, said, _ := g.Try("dataset", "add", "mc", "--extend", "--from-task", late, "--meta", "xsec=2")
-		bugtest.Shows(t, strings.Contains(said, "are one sample"), "4478: an extension joins two samples, though its --meta differs", said)
-	})
+func TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.eras("early", "late", "last", "signal")
+	g.Run("dataset", "add", "signal", "signal", "--meta", "xsec=1")
+	late, last := g.skim("late"), g.skim("last")
+	extend := func(name, task string, more ...string) []string {
+		return append([]string{"dataset", "add", name, "--extend", "--from-task", task}, more...)
+	}
+	g.Run("dataset", "add", "mc", "--from-task", g.skim("early"), "--glob=skim.txt", "--meta=xsec=1", "--meta=sumw=9")
+	g.refuses("would give them xsec=2", extend("mc", late, "--meta=xsec=2", "--meta=sumw=18")...)
+	g.refuses("would give them sumw=4", extend("mc", late, "--meta=xsec=1", "--meta=sumw=4")...)
+	g.Run(extend("mc", late, "--meta=xsec=1", "--meta=sumw=18")...)
+	g.Run(extend("mc", last, "--meta=xsec=2", "--meta=sumw=27", "--replace-meta")...)
+	g.merges(map[string]string{"mc": "early late last"}, "--dataset", "mc")
+
+	g.Run("dataset", "add", "inherited", "--from-task", g.skim("signal"))
+	g.refuses("would give them xsec=2", extend("inherited", late, "--meta=xsec=2")...)
 }
 
 func TestNoMergeAddsUpTwoInputTasksThatReadOneFile(t *testing.T) {

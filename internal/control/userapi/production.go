@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -70,6 +72,9 @@ func (svc *Service) holdOutputs(ctx context.Context, req *api.AddDatasetRequest,
 	held = append(held, leave)
 	added, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) ([]*results, error) { return p.read(ctx, r) })
 	if err != nil {
+		return nil, err
+	}
+	if err := p.checkMeta(added); err != nil {
 		return nil, err
 	}
 	p.joinSample(added)
@@ -168,6 +173,37 @@ func (p *production) inherit(r pebble.Reader) error {
 		f.Id, p.files = 0, append(p.files, product{task, job, variants[m.Variant], f})
 		return true, queue.CheckKept(r, f)
 	})
+}
+
+// totalKey matches the usual names of metadata that grows with a sample's files.
+var totalKey = regexp.MustCompile(`(?i)sum|count|events|evts|entries|files|lumi|^sow$`)
+
+func isGrownTotal(key, old, now string) bool {
+	before, errBefore := strconv.ParseFloat(old, 64)
+	after, errAfter := strconv.ParseFloat(now, 64)
+	return totalKey.MatchString(key) && errBefore == nil && errAfter == nil && after >= before
+}
+
+// checkMeta refuses an extension whose metadata may describe only its new files, since it would replace that of the old ones too.
+func (p *production) checkMeta(added []*results) error {
+	base := p.base.GetSeal().GetVariants()
+	known := catalog.Samples(base)
+	mayBeOther := slices.ContainsFunc(added, func(all *results) bool {
+		return slices.ContainsFunc(catalog.Samples(all.variants.List), func(name string) bool { return name == "" || !slices.Contains(known, name) })
+	})
+	if !mayBeOther || p.req.GetReplaceMeta() {
+		return nil
+	}
+	for _, v := range base {
+		meta := split.Overlaid(v.GetMeta(), p.base.GetDataset().GetMeta())
+		for _, key := range slices.Sorted(maps.Keys(meta)) {
+			if now, given := p.req.GetMeta()[key]; given && now != meta[key] && !isGrownTotal(key, meta[key], now) {
+				return invalid("files of %s have %s=%s, and --meta would give them %[2]s=%[4]s too. If the new files are another sample, "+
+					"add them under a name of their own, and give a task both with --dataset. If the new value is for all, add --replace-meta", p.base.Ref(), key, meta[key], now)
+			}
+		}
+	}
+	return nil
 }
 
 // joinSample keeps a dataset that is one sample so, when it is extended by tasks over datasets of other names.
