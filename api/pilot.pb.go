@@ -362,10 +362,11 @@ type Machine struct {
 	Total         *Resources             `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"` // the leader subtracts what it has bound here
 	Tags          []string               `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
 	Reclaimable   bool                   `protobuf:"varint,4,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
-	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // it serves only one user: SyncRequest.user, or else that of its first job
-	Pieces        bool                   `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`                 // it runs pieces of jobs
-	Version       string                 `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`                // the pilot's, as `tess version` prints it
-	Unisolated    bool                   `protobuf:"varint,12,opt,name=unisolated,proto3" json:"unisolated,omitempty"`         // its jobs share the pilot's view of the machine
+	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"`          // it serves only one user: SyncRequest.user, or else that of its first job
+	Pieces        bool                   `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`                          // it runs pieces of jobs
+	Version       string                 `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`                         // the pilot's, as `tess version` prints it
+	Unisolated    bool                   `protobuf:"varint,12,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                  // its jobs share the pilot's view of the machine
+	PerHour       *float64               `protobuf:"fixed64,470,opt,name=per_hour,json=perHour,proto3,oneof" json:"per_hour,omitempty"` // what its factory pays for it at most; unset if no factory started it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +455,13 @@ func (x *Machine) GetUnisolated() bool {
 		return x.Unisolated
 	}
 	return false
+}
+
+func (x *Machine) GetPerHour() float64 {
+	if x != nil && x.PerHour != nil {
+		return *x.PerHour
+	}
+	return 0
 }
 
 // SyncRequest renews the lease, reports, and asks for work. It is answered as soon as there is something to say, or after hold_s.
@@ -3463,7 +3471,7 @@ var File_api_pilot_proto protoreflect.FileDescriptor
 
 const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\xea\x01\n" +
+	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\x98\x02\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12(\n" +
 	"\x05total\x18\x02 \x01(\v2\x12.tess.v1.ResourcesR\x05total\x12\x12\n" +
@@ -3475,7 +3483,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\"\x85\x05\n" +
+	"unisolated\x12\x1f\n" +
+	"\bper_hour\x18\xd6\x03 \x01(\x01H\x00R\aperHour\x88\x01\x01B\v\n" +
+	"\t_per_hour\"\x85\x05\n" +
 	"\vSyncRequest\x12\x1c\n" +
 	"\tto_centre\x18\xae\x03 \x01(\bR\btoCentre\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -3999,6 +4009,7 @@ func file_api_pilot_proto_init() {
 	file_api_common_proto_init()
 	file_api_grid_proto_init()
 	file_api_peek_proto_init()
+	file_api_pilot_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_pilot_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_pilot_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}

@@ -53,5 +53,5 @@ If money is the scarcer limit, a region that needs a fifth longer is worth twice
 | The budget is lowered | Nothing starts until enough pilots have ended. None is stopped. |
 | The leader changes | Nothing starts until a factory of each site has been heard, or for about a lease and at least three cycles. |
 | A factory is silent for three cycles | What it held or was granted counts for ten leases more. At first it lapsed at once: on a starved machine a factory took 2 s to start its pilots, the other was granted the same money, and they spent twice the budget. |
-| It is silent for longer, or pilots were started by hand | Pilots of those sites that hold a lease count, at the highest price on offer. Those that have yet to join do not, and can take the total past the budget. |
+| It is silent for longer, or pilots were started by hand | Pilots of those sites that hold a lease count, at the highest price on offer. Those that have yet to join do not, and can take the total past the budget ([since mended](bugs/3526-silent-factory-passes-budget.md)). |
 | A factory is of release 0.6, or has no price for a `per_hour` | It starts nothing, and `tess grid` says why. |

@@ -160,6 +160,9 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 	}
 	cfg.Elsewhere = filepath.SplitList(os.Getenv("TESS_FACTORY_PATHS"))
 	cfg.Crew = os.Getenv("TESS_CREW")
+	if price, err := strconv.ParseFloat(os.Getenv("TESS_FACTORY_PRICE"), 64); err == nil {
+		cfg.PerHour = &price
+	}
 	if o.cloud != "" || o.cloudAddress != "" {
 		if cfg.Cloud, err = cloud.New(o.cloud, o.cloudAddress); err != nil {
 			return cfg, usagef("--cloud: %w", err)

@@ -8,8 +8,8 @@
 
 **Fix.** The leader keeps the price of each site's silent factories.
 
-**What stays open.** Prices are not logged, so a leader that is elected while that factory is stopped does not know its price. Pilots would have to carry it.
+Prices are not logged, so a leader that was elected while that factory was stopped did not know its price. Each pilot now carries the price that its factory gave it. Pilots of 0.7.0 carry none, and count at the highest price on offer.
 
-**Test.** `TestPilotsKeepTheirPriceAfterTheirFactoryIsForgotten`. `TestANewLeaderPricesThePilotsOfAStoppedFactory` is expected to fail.
+**Test.** `TestPilotsKeepTheirPriceAfterTheirFactoryIsForgotten` and `TestANewLeaderPricesThePilotsOfAStoppedFactory`.
 
-**Cost.** None in speed or format.
+**Cost.** One optional field in a pilot's request.

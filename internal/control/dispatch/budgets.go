@@ -43,32 +43,63 @@ func (p purse) refusal(h *api.Holding) string {
 	return ""
 }
 
-// left is what nobody holds or has been granted. Pilots that no factory speaks for count too, at the highest price.
+// left is what may yet be granted.
 func (p purse) left(cycle float64) schedule.Budget {
-	left := schedule.Budget{Cores: math.Inf(1), PerHour: math.Inf(1)}
+	unheard := func(site string) bool { return len(p.get(site).factories) == 0 }
+	if p.now < max(p.graceUntil, offerCycles*cycle) && slices.ContainsFunc(p.GetSites(), unheard) {
+		return schedule.Budget{}
+	}
+	balance, guessed := p.balance()
+	return schedule.Budget{Cores: max(balance.Cores, 0), PerHour: max(balance.PerHour-guessed, 0)}
+}
+
+// balance is what nobody holds or has been granted. Pilots that no factory speaks for count too, at their site's highest price.
+// If that is unknown, their cost is guessed from the highest price on offer, and given apart.
+func (p purse) balance() (left schedule.Budget, guessed float64) {
+	left = schedule.Budget{Cores: math.Inf(1), PerHour: math.Inf(1)}
 	if p.MaxCores != nil {
 		left.Cores = float64(p.GetMaxCores())
 	}
 	if p.PerHour != nil {
 		left.PerHour = p.GetPerHour()
 	}
-	var strays, dearest float64
+	var unpriced, dearest float64
 	for _, name := range p.GetSites() {
 		s, spoken := p.get(name), 0.0
-		if len(s.factories) == 0 && p.now < max(p.graceUntil, offerCycles*cycle) {
-			return schedule.Budget{}
-		}
 		for _, f := range slices.AppendSeq(slices.Collect(maps.Values(s.factories)), maps.Values(s.silent)) {
 			spoken += float64(f.holding.GetCores()) + float64(f.granted*f.bid.Cores)
 			left.PerHour -= f.holding.GetPerHour() + float64(f.granted)*f.bid.PerHour
 			dearest = max(dearest, f.price())
 		}
-		if unspoken := float64(s.tally.cores) - spoken; unspoken > 0 {
-			strays, dearest = strays+unspoken, max(dearest, s.price)
+		strays := max(float64(s.tally.cores)-spoken, 0)
+		if s.price == 0 {
+			unpriced += strays
 		}
-		left.Cores -= spoken
+		left.Cores, left.PerHour = left.Cores-spoken-strays, left.PerHour-strays*s.price
 	}
-	return schedule.Budget{Cores: max(left.Cores-strays, 0), PerHour: max(left.PerHour-strays*dearest, 0)}
+	return left, unpriced * dearest
+}
+
+// overdraws notes the price of a pilot that is not yet counted, and reports whether it must leave to keep its site's budget.
+// That is so if it started after its factory's stake had lapsed and gone to others. One that has work is never sent away.
+func (ss *sites) overdraws(p *pilot) bool {
+	m, s := p.request.GetMachine(), p.site
+	if m == nil || m.PerHour == nil || p.tally.pilots > 0 || !priced(&api.Holding{PerHour: m.GetPerHour()}) {
+		return false
+	}
+	for _, factory := range slices.AppendSeq(slices.Collect(maps.Keys(s.factories)), maps.Keys(s.silent)) {
+		if madeBy(factory, p.name) {
+			return false
+		}
+	}
+	cores := float64(m.GetTotal().GetCores())
+	s.price = max(s.price, m.GetPerHour()/max(cores, 1))
+	shared := purse{ss, ss.dir.Budget(s.name)}
+	if shared.Budget == nil || len(p.attempts) > 0 {
+		return false
+	}
+	left, _ := shared.balance()
+	return cores > left.Cores || m.GetPerHour() > left.PerHour+1e-9
 }
 
 // grant gives f, which has just made an offer, its part of what is left. The other factories' parts are kept for their next offers.

@@ -4,26 +4,48 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/schedule"
-	"example.org/tess/internal/platform/bugtest"
 )
 
-func TestThePilotsOfALongSilentFactoryStillCountAgainstABudget(t *testing.T) {
-	ss := &sites{generation: &generation{dir: new(api.Directory), settings: &api.Settings{LeaseS: 60}}, sched: noSupply{}, byName: map[string]*site{}}
-	shared := purse{ss, &api.Budget{Sites: []string{"s"}, PerHour: new(5.0)}}
-	yetToJoin := &api.Holding{Cores: 5, PerHour: 5}
-	ss.get("s").factories["f"] = &factory{until: 1, stake: stake{yetToJoin, schedule.Bid{Cores: 1, PerHour: 1}, 0}}
-	before := shared.left(0).PerHour
-	for _, ss.now = range []float64{2, 2 + stakeLeases*ss.lease()} {
-		ss.sweep()
+func budgeted(b *api.Budget) purse {
+	dir := &api.Directory{Layout: &api.Layout{Budgets: []*api.Budget{b}}}
+	return purse{&sites{generation: &generation{dir: dir, settings: &api.Settings{LeaseS: 60}}, sched: noSupply{}, byName: map[string]*site{}}, b}
+}
+
+func (p purse) arrival(site string, perHour *float64) *pilot {
+	return &pilot{name: "f-1", site: p.get(site), request: &api.SyncRequest{Machine: &api.Machine{Total: &api.Resources{Cores: 1}, PerHour: perHour}}}
+}
+
+func TestAPilotThatOutlivesItsFactorysStakeJoinsOnlyWithinTheBudget(t *testing.T) {
+	for name, budget := range map[string]*api.Budget{"money": {PerHour: new(5.0)}, "cores": {MaxCores: new(uint32(5))}} {
+		budget.Sites = []string{"silent", "other"}
+		shared := budgeted(budget)
+		expect := func(when string, p *pilot, leaves bool) {
+			if shared.overdraws(p) != leaves {
+				t.Errorf("%s, %s: the pilot leaves: %v", name, when, !leaves)
+			}
+		}
+		held := &api.Holding{Cores: 4, PerHour: 4}
+		shared.get("other").factories["g"] = &factory{stake: stake{holding: held}}
+		late := shared.arrival("silent", new(1.0))
+		expect("with room for it", late, false)
+		held.Cores, held.PerHour = 5, 5
+		expect("when the others have taken all", late, true)
+		expect("at a site with no budget", shared.arrival("free", new(1.0)), false)
+		expect("if it was started by hand", shared.arrival("silent", nil), false)
+		shared.get("silent").silent["f"] = &factory{}
+		expect("while its factory's stake stands", late, false)
 	}
-	after := shared.left(0).PerHour
-	bugtest.Shows(t, before == 0 && after == 5, "3526: the whole budget can be spent a second time", []float64{before, after})
 }
 
 func TestANewLeaderPricesThePilotsOfAStoppedFactory(t *testing.T) {
-	ss := &sites{generation: &generation{dir: new(api.Directory), settings: &api.Settings{LeaseS: 60}}, sched: noSupply{}, byName: map[string]*site{}}
-	ss.get("dear").tally.cores = 2
-	left := purse{ss, &api.Budget{Sites: []string{"dear"}, PerHour: new(20.0)}}.left(0)
-	bugtest.Shows(t, left.PerHour == 20, "4049: a leader that has never heard their factory takes them to cost nothing", left)
+	shared := budgeted(&api.Budget{Sites: []string{"dear"}, PerHour: new(20.0)})
+	for range 2 {
+		if shared.overdraws(shared.arrival("dear", new(9.0))) {
+			t.Fatal("a pilot within the budget must leave")
+		}
+		shared.get("dear").tally.cores++
+	}
+	if left := shared.left(0); left.PerHour != 2 {
+		t.Errorf("%v is left", left)
+	}
 }

@@ -323,6 +323,7 @@ func (r *reconciler) enrol(p *pilot) {
 		p.dismissed = true
 		r.health.Complain(&p.health, api.TooOld("pilot "+p.name).Error(), orphanLeases*r.lease())
 	}
+	p.dismissed = r.sites.overdraws(p) || p.dismissed
 	takesWork := !req.GetLeaving() && !p.dismissed && (!p.site.draining || len(p.site.finishing) > 0) && p.hungUp == 0 && r.health.Fit(&p.health)
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled

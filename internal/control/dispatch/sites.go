@@ -25,7 +25,7 @@ type site struct {
 	tally     tally
 	factories map[string]*factory
 	silent    map[string]*factory // whose offers have lapsed, and whose stakes have not
-	price     float64             // of a core for an hour, at the dearest of those that have ever been silent
+	price     float64             // of a core for an hour, at the dearest of those that have ever been silent, or of their pilots
 	pilots    map[string]*pilot   // the newest incarnation of each name
 	namesakes map[*pilot]bool     // the others that have been heard
 	versions  map[string]uint32   // of the pilots in its tally

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node/nodetest"
 )
 
@@ -17,5 +16,10 @@ func TestBadArgumentsAreRefusedWithProgramAuto(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err := Load(dir+"/site.yaml", func([]string) error { return errors.New("unknown flag") })
-	bugtest.Shows(t, err == nil, "2561: the site's file is accepted", err)
+	if err == nil {
+		t.Error("the site's file is accepted")
+	}
+	if _, err := Load(dir+"/site.yaml", func([]string) error { return nil }); err != nil {
+		t.Errorf("with sound arguments: %v", err)
+	}
 }

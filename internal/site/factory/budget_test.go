@@ -1,7 +1,9 @@
 package factory
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -109,5 +111,34 @@ func TestFactoriesShareABudgetAndSpendItWhereTheDataIs(t *testing.T) {
 		if here, there = count(set, ".sh")-here, count(1-set, ".sh")-there; here < 2 || there > 0 {
 			t.Errorf("region r%d holds the data and started %d pilots, and the other %d", set, here, there)
 		}
+	}
+}
+
+func TestThePilotsOfAStoppedFactoryStayWithinASharedBudget(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Regions, shape.Pilots = 1, 0
+	g := gridtest.Start(t, shape)
+	budget := func(perHour int) {
+		g.Write(g.Work, "grid.yaml", fmt.Appendf(nil, "settings: {lease: 3s}\nregions:\n- {name: r0, sites: [r0-s0]}\nbudgets:\n- {name: cloud, sites: [r0-s0], per_hour: %d}\n", perHour))
+		g.Run("admin", "apply", "grid.yaml")
+	}
+	s := &site{g, t, t.TempDir(), plain}
+	s.check(localgrid.Install(gridtest.Build(t), s.dir+"/tess"))
+	s.check(localgrid.Install(localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r0-s0"), s.dir+"/token"))
+	s.check(os.WriteFile(s.dir+"/site.yaml", fmt.Appendf(nil, strings.Replace(mockCloud, "idle: 1s", "idle: 20s", 1), s.dir, 9.0), 0o644))
+	cfg, err := Load(s.dir+"/site.yaml", nil)
+	s.check(err)
+	f, err := New(t.Context(), cfg, slog.New(slog.DiscardHandler)) // it makes no offer, as if it had stopped long ago
+	s.check(errors.Join(err, os.MkdirAll(f.job.Logs, 0o700)))
+	budget(8)
+	name := f.newName()
+	s.check(f.backend.Start(t.Context(), name))
+	g.Eventually("the pilot to leave", func() bool {
+		_, err := os.Stat(filepath.Join(s.dir, name+".vm"))
+		return err != nil
+	})
+	if log, _ := os.ReadFile(f.job.Log(name)); !strings.Contains(string(log), "can do without it") {
+		t.Errorf("it was not sent away, and says %s", log)
 	}
 }

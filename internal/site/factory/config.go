@@ -147,7 +147,7 @@ func (c *Config) job() (backend.Job, error) {
 	token, err := auth.FormatInvitation(c.invitation)
 	return backend.Job{Prefix: c.id() + "-", Logs: filepath.Join(c.Dir, "logs"), Program: p.Program, Args: args, Setup: p.Setup, FactoryPaths: own,
 		Token: token, TokenFile: p.TokenFile, Cores: p.Cores, Memory: int64(p.Memory), Disk: int64(p.Disk), Time: p.Time.Std(),
-		GPUs: p.GPUs, Notice: p.Notice.Std(), OwnScratch: hasFlag(args, "--dir")}, err
+		GPUs: p.GPUs, Notice: p.Notice.Std(), PerHour: &c.Budget.PilotHour, OwnScratch: hasFlag(args, "--dir")}, err
 }
 
 func hasFlag(args []string, flag string) bool {

@@ -6,8 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/durable"
+	"example.org/tess/internal/syntax/units"
 )
 
 // The network card and the metadata service are stand-ins.
@@ -39,4 +43,11 @@ pilot: {cores: 1, time: 10h, idle: 1m, notice: 500ms, setup: export TESS_SYS_NET
 	send(1000)
 	s.awaitProblem("its budget is used up: 100.0")
 	s.Eventually("the job to wait again", state("queued"))
+}
+
+func TestTrafficWhileAFactoryIsDownStaysWithinItsBudget(t *testing.T) {
+	w := newWorld(0, Config{MaxPilots: new(1), Budget: Budget{Limit: new(100.0), PilotHour: 1, EgressPerGB: 0.1}, Pilot: PilotConfig{Time: units.Duration(10 * time.Hour)}})
+	w.ask("p", w.now, w.now)
+	w.hear(w.now.Add(9*time.Hour), &api.OfferResponse{Connected: []string{"p"}, SentBytes: map[string]int64{"p": 2000e9}}, nil)
+	bugtest.Shows(t, w.Spent == 200, "3526: a pilot has no allowance for traffic, so it spends twice the budget unheard", w.Spent)
 }

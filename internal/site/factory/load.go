@@ -138,6 +138,10 @@ func (l *loader) pilot() {
 		l.need(flag != "--gpus", "pilot.args", "cannot set --gpus: use pilot.gpus, so that they are asked for and offered")
 	}
 	l.tags = slices.Clone(p.Tags)
+	if l.parseArgs != nil && (p.Program == "" || p.Program == autoProgram) { // any other may be a wrapper with arguments of its own
+		err := l.parseArgs(p.Args)
+		l.need(err == nil, "pilot.args", "must be arguments of `tess pilot`, one to an item: %v; if a later release has added one, upgrade the factory", err)
+	}
 	if p.Program != "" {
 		return // it may be another version, or for other processors
 	}
@@ -145,8 +149,4 @@ func (l *loader) pilot() {
 	var err error
 	p.Program, err = os.Executable()
 	l.need(err == nil, "pilot.program", "is needed: %v", err)
-	if l.parseArgs != nil {
-		err := l.parseArgs(p.Args)
-		l.need(err == nil, "pilot.args", "must be arguments of `tess pilot`, one to an item: %v", err)
-	}
 }

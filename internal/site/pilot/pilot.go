@@ -73,6 +73,8 @@ type Config struct {
 	IdleExit time.Duration
 	// Crew, if set, is a folder shared with the other pilots of its allocation, with which it stays and leaves.
 	Crew string
+	// PerHour is what its factory pays for it, if one started it.
+	PerHour *float64
 
 	oneJob bool // so Dir holds nothing to keep from it
 }

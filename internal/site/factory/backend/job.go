@@ -35,6 +35,8 @@ type Job struct {
 	Memory, Disk int64         // 0 leaves it to the machine
 	Time         time.Duration // 0 is no limit
 	Notice       time.Duration
+	// PerHour, if set, is the price that the pilot tells the grid, since its factory may be down by then.
+	PerHour *float64
 	// OwnScratch means that Args name the jobs' folder, so the back end is not to provide Disk.
 	OwnScratch bool
 
@@ -107,6 +109,9 @@ func (j Job) script(name, preamble, launcher string) string {
 	}
 	if len(j.FactoryPaths) > 0 { // a pilot of an earlier release would refuse a flag
 		lines = append(lines, "export TESS_FACTORY_PATHS="+cmdline.Join([]string{strings.Join(j.FactoryPaths, ":")}))
+	}
+	if j.PerHour != nil {
+		lines = append(lines, fmt.Sprint("export TESS_FACTORY_PRICE=", *j.PerHour))
 	}
 	if j.Matchmakers != nil && len(j.Matchmakers()) > 0 {
 		lines = append(lines, "export TESS_FACTORY_MATCHMAKERS="+cmdline.Quote(strings.Join(j.Matchmakers(), " ")))
