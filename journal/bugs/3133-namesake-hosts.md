@@ -6,10 +6,9 @@
 
 **Cause.** A silent holder with this host's name was taken for this machine before a restart.
 
-**Fix.** The lock's mark also has a hash of `/etc/machine-id`, if that lies on a local disk. A holder with another is never displaced.
+**Fix.** The lock's mark also names the machine, and only a holder that is known to have been on this one is displaced. The name is a hash of `/etc/machine-id` if that lies on a local disk, and otherwise of the kernel's boot and the container.
+The first fix let a holder with no such name be displaced, which left the bug in containers and on machines with no disk. Clones that share both a host name and a machine id on disk are one machine to tess.
 
-**Open** for containers, machines with no disk, and clones with one id. Nothing there tells a paused namesake from this machine's last start, and to refuse both would stop every unattended restart after a crash.
+**Test.** `TestAPausedServerOnAHostOfTheSameNameIsNotTakenForDead`, `TestAPausedServerInAContainerOfTheSameNameIsNotTakenForDead`.
 
-**Test.** `TestAPausedServerOnAHostOfTheSameNameIsNotTakenForDead`. `TestAPausedServerInAContainerOfTheSameNameIsNotTakenForDead` is expected to fail.
-
-**Cost.** After a crashed machine has been installed again, the old mark must be removed, as the message says. The mark's name has one more field, which older releases ignore.
+**Cost.** Only on a shared file system: after a crash of a machine with no disk or of a container's host, or once a machine has been installed again, the old mark must be removed, as the message says. The mark's name has one more field, which older releases ignore.

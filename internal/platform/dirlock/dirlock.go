@@ -78,7 +78,7 @@ func dirOn(machine, dir string) (*Lock, error) {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	return Take(filepath.Join(dir, fileName), Terms{beat, func(h Holder) bool { return h.mayBeHere(machine) && Silence(beat)(h) }})
+	return Take(filepath.Join(dir, fileName), Terms{beat, func(h Holder) bool { return h.wasHere(machine) && Silence(beat)(h) }})
 }
 
 // Take locks a folder by way of a file in it, which it creates if need be.

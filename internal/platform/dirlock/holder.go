@@ -55,21 +55,25 @@ func hostname() string {
 	return "?"
 }
 
-// machineID tells this machine from another of its name, across restarts. It is empty where the next start may have another,
-// as in a container, or with the system's files in memory.
+// machineID tells this machine from another of its name. It outlasts a restart only with the system's files on a disk of its own:
+// containers and machines that boot from one image may all have the same /etc/machine-id.
 func machineID() string {
 	const file = "/etc/machine-id"
 	id, err := os.ReadFile(file)
 	if err != nil || len(bytes.TrimSpace(id)) != 32 || !slices.Contains(lastingDisks(), kindOf(file)) {
-		return ""
+		container, unknown := os.Readlink("/proc/self/ns/pid")
+		if id, err = os.ReadFile(bootID); err != nil || unknown != nil {
+			return ""
+		}
+		id = append(id, container...)
 	}
 	return fmt.Sprintf("%.6x", sha256.Sum256(append(id, "tess"...))) // the id itself is not for other users' eyes
 }
 
-// mayBeHere reports whether a holder may have been on this machine, given its machineID.
-func (h Holder) mayBeHere(id string) bool {
-	return h.Host == hostname() && (h.machine == id || h.machine == "" || id == "")
-}
+// wasHere reports whether a holder is known to have been on this machine, given its machineID.
+func (h Holder) wasHere(id string) bool { return h.Host == hostname() && h.machine == id && id != "" }
+
+const bootID = "/proc/sys/kernel/random/boot_id"
 
 // localDisk is the place of every lock on a disk that only one kernel at a time can mount.
 const localDisk = "local"
@@ -80,7 +84,7 @@ func placeOf(path string) string {
 		return localDisk
 	}
 	var stat unix.Stat_t
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	boot, err := os.ReadFile(bootID)
 	if err != nil || unix.Stat(path, &stat) != nil {
 		return rand.Text()
 	}

@@ -5,8 +5,6 @@ import (
 	"os"
 	"testing"
 	"testing/synctest"
-
-	"example.org/tess/internal/platform/bugtest"
 )
 
 // afterSilence has a server take the folder of a silent one, on a host of the same name.
@@ -42,6 +40,9 @@ func TestAPausedServerOnAHostOfTheSameNameIsNotTakenForDead(t *testing.T) {
 }
 
 func TestAPausedServerInAContainerOfTheSameNameIsNotTakenForDead(t *testing.T) {
-	err := afterSilence(t, "", "")
-	bugtest.Shows(t, err == nil, "3133: a second server gets the folder, while the first can still write to it", err)
+	for _, ids := range [][2]string{{"", ""}, {"a", ""}, {"", "a"}} {
+		if err := afterSilence(t, ids[0], ids[1]); !errors.Is(err, ErrHeld) {
+			t.Errorf("%q: %v", ids, err)
+		}
+	}
 }
