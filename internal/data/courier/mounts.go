@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func (t *trip) checkMounts(top string) error {
 	crossed, err := crossMounts(top, t.order.GetFolder(), known, t.rememberMounts(top, seenMounts, nil), folder.MountOf)
 	t.rememberMounts(top, seenMounts, crossed)
 	t.mounts.Store(new(t.rememberMounts(top, knownMounts, append(known, crossed...))))
-	return err
+	return cmp.Or(err, folder.CheckMounted(filepath.Join(top, t.order.GetFolder())))
 }
 
 // hearMounts takes the mount points that other stores have seen, notes which are such here too, and returns all that it knows.

@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/durable"
+	"example.org/tess/internal/platform/folder"
 )
 
 // A destination that is a folder looks like an empty one while its disk is not mounted. So it has a mark at its top, without which no
@@ -54,6 +55,9 @@ func (c *Courier) survey(ctx context.Context, order *api.DeliveryOrder) (*api.To
 	err = d.look(ctx, c.patience(), func(context.Context) error {
 		switch order.GetSurvey().GetStep() {
 		case api.Survey_STEP_PUT:
+			if err := folder.CheckMounted(top); err != nil {
+				return err
+			}
 			return durable.WriteFile(probe, []byte("tess delivers here only while it sees this file.\n"), 0o644)
 		case api.Survey_STEP_CONFIRM:
 			return errors.Join(durable.Rename(probe, filepath.Join(top, api.TopMark)), c.checkTop(d.cfg))

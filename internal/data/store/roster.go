@@ -77,6 +77,9 @@ func (r *roster) absence(dir string, mount folder.Mount) error {
 			return fmt.Errorf("nothing is mounted at %s: mount its disk or a new one there, or delete %s if there is to be none", was.Mount, r.path(dir))
 		}
 	}
+	if err := folder.CheckMounted(dir); err != nil {
+		return err
+	}
 	// A folder that is made now would be in the way of one that somebody is moving.
 	if before, _ := r.mounts.Load(dir); before == mount {
 		if _, err := os.Stat(filepath.Join(dir, objectsFolder)); errors.Is(err, fs.ErrNotExist) {

@@ -1,14 +1,18 @@
 package store
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/platform/folder"
+	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -66,7 +70,7 @@ func TestOutputsOutliveAllStoresFoldersComingLate(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t, patient(Config{}), "s0", "s1")
 	n := len(g.holders(putWhileTwoFoldersAreLate(t, g)[0]))
-	bugtest.Shows(t, n == 0, "4061: both copies are hidden under mounts that the matchmakers have never seen", n)
+	bugtest.Shows(t, n == 0, "4061: both copies are hidden under mounts that no fstab lists, and that the matchmakers have never seen", n)
 }
 
 func putWhileTwoFoldersAreLate(t *testing.T, g *grid) []*api.Stored {
@@ -97,4 +101,17 @@ func TestAStoreThatFindsADiskEmptyCountsAsEmptied(t *testing.T) {
 	check(t, os.Rename(r.many.disks[0].Dir, filepath.Join(waittest.QuietDir(t), "disk")))
 	r.start(r.many)
 	waittest.Until(t, "the directory says so", func() bool { return emptied() > before })
+}
+
+func TestNoStoreWritesUnderAMountPointThatItHasNeverSeenMounted(t *testing.T) {
+	point, table := t.TempDir(), filepath.Join(t.TempDir(), "fstab")
+	t.Setenv("LIBMOUNT_FSTAB", table)
+	check(t, os.WriteFile(table, []byte("LABEL=tess "+point+" xfs nofail"), 0o600))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	_, _ = node.Start(ended, api.Role_ROLE_STORE, node.Options{Dir: point + "/own", Log: slog.New(slog.DiscardHandler)})
+	if _, err := (&roster{Node: newGrid(t, Config{}, "s0").stores[0].Node}).claim(point + "/disk"); !errors.Is(err, folder.ErrUnmounted) {
+		t.Errorf("a further disk: %v", err)
+	}
+	check(t, os.Remove(point)) // so it is empty
 }

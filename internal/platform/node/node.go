@@ -92,6 +92,11 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 			n.Close()
 		}
 	}()
+	if role == api.Role_ROLE_STORE {
+		if err := awaitMount(ctx, o.Dir, n.Log); err != nil {
+			return nil, err
+		}
+	}
 	if n.lock, err = dirlock.Dir(o.Dir); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"example.org/tess/internal/platform/folder"
 )
 
 // restartPause keeps a disk that fails every start from taking a core.
@@ -53,6 +55,22 @@ func awaitRoom(ctx context.Context, dir string, log *slog.Logger) error {
 		}
 		if tries%60 == 0 {
 			log.Error("the disk is full; waiting for room", "dir", dir)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(restartPause):
+		}
+	}
+}
+
+// awaitMount returns when no disk that the machine is to mount would hide dir. Other failures are left as by awaitRoom.
+func awaitMount(ctx context.Context, dir string, log *slog.Logger) error {
+	for tries := 0; ; tries++ {
+		if err := folder.CheckMounted(dir); !errors.Is(err, folder.ErrUnmounted) {
+			return nil
+		} else if tries%60 == 0 {
+			log.Error("waiting for the disk", "dir", dir, "error", err)
 		}
 		select {
 		case <-ctx.Done():

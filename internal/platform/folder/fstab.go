@@ -1,0 +1,42 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// ErrUnmounted says that what is written to a folder now may be hidden later.
+var ErrUnmounted = errors.New("is not mounted")
+
+// CheckMounted fails with ErrUnmounted if a path lies under a mount point that the machine's fstab lists, and that has nothing mounted on it.
+// Unlike any memory of tess's own, that tells even of a disk that has never been seen.
+func CheckMounted(path string) error {
+	table := cmp.Or(os.Getenv("LIBMOUNT_FSTAB"), "/etc/fstab") // as for mount(8)
+	text, err := os.ReadFile(table)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	on, err := MountOf(path)
+	if err != nil {
+		return err
+	}
+	if path, err = resolve(path); err != nil {
+		return err
+	}
+	for line := range strings.Lines(string(text)) {
+		fields := append(strings.Fields(line), "", "", "", "")
+		point, options := filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")), strings.Split(fields[3], ",")
+		if !strings.HasPrefix(fields[0], "#") && !slices.Contains(options, "noauto") && contains(point, path) && len(point) > len(on.Point) && point != "/" {
+			return fmt.Errorf("%s %w: mount it, or if there is to be no disk there, take it out of %s", point, ErrUnmounted, table)
+		}
+	}
+	return nil
+}
