@@ -109,7 +109,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 		found.troubles = append(found.troubles, "some of the leader's work keeps starting again, and its log has the details: "+err.Error())
 	}
 	found.policy = placement.Of(o.node.Directory())
-	state.Leader, state.Warnings = found.group.Leader, slices.Concat(state.Warnings, findWarnings(state.Nodes, found.policy), slowWarnings(state))
+	state.Leader, state.Warnings = found.group.Leader, slices.Concat(state.Warnings, findWarnings(state.Nodes, found.policy), slowWarnings(state), found.stores.unvouched())
 	return state, append(findProblems(state, found, time.Now()), tailProblems(o.tail)...), nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -63,4 +64,18 @@ func (s *spareTicket) lend(req *api.GridRequest) (r reading, done func([]problem
 			s.ticket = ""
 		}
 	}
+}
+
+// unvouched says which stores' copies the check has counted, and not read.
+func (p storePoll) unvouched() []string {
+	var names []string
+	for _, store := range p.stores {
+		if s := p.answers[store.GetName()].Standing; s != nil && s.OnlyProbed {
+			names = append(names, store.GetName())
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{"this check has counted the copies on " + strings.Join(names, ", ") + ", but they are too many to read: before you give up a store's disk, drain it or run `tess grid --check --deep`"}
 }

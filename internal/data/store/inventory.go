@@ -39,7 +39,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		s.audited.Store(&audited)
 	}
 	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
-		Generation: s.generation()}
+		Generation: s.generation(), Erred: s.erred()}
 	// A store that is about to drop its copies may be the only one to know what they still lack.
 	if r.URL.Query().Has("mend") || r.URL.Query().Has("verify") {
 		s.hint(ids)
@@ -77,9 +77,12 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		answer.Standing = &storeclient.Standing{Status: &api.NodeStatus{UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, Full: status.Full}}
 	} else if len(ids) == 0 {
 		ticket := r.URL.Query().Get("read")
-		read := ticket != "" && s.hasRead(ticket, r.URL.Query().Has("deep")) // first, so that the rest has what it found
+		var read, all bool
+		if ticket != "" {
+			read, all = s.hasRead(ticket, r.URL.Query().Has("deep")) // first, so that the rest has what it found
+		}
 		answer.Standing = s.standing()
-		answer.Standing.Verifies, answer.Standing.Read = true, read
+		answer.Standing.Verifies, answer.Standing.Read, answer.Standing.OnlyProbed = true, read, read && !all
 	}
 	return json.Marshal(answer)
 }

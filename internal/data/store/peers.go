@@ -22,7 +22,8 @@ type view struct {
 
 	others, up []*api.Node
 	statuses   map[string]*api.NodeStatus
-	restarting map[string]bool // the stores that are away, and not yet overdue
+	erred      map[string]string // as in storeclient.Holding
+	restarting map[string]bool   // the stores that are away, and not yet overdue
 }
 
 func (v *view) inGrace() bool { return len(v.restarting) > 0 }
@@ -67,7 +68,7 @@ func (s *server) watchPeers(ctx context.Context) error {
 	records := map[string]record{}
 	return s.every(ctx, func() bool {
 		others := s.partners("")
-		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, restarting: map[string]bool{},
+		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, restarting: map[string]bool{}, erred: map[string]string{},
 			draining: s.draining(), policy: placement.Of(s.Directory()), others: others, returns: returns}
 		answers := s.greet(ctx, others)
 		for _, peer := range others {
@@ -81,7 +82,7 @@ func (s *server) watchPeers(ctx context.Context) error {
 			}
 			v.peers[name] = peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
 			if standing := answers[name].Standing; standing != nil {
-				v.statuses[name] = standing.Status
+				v.statuses[name], v.erred[name] = standing.Status, answers[name].Erred
 			}
 			if answers[name].Generation != "" {
 				if overdue[name] {

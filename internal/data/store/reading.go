@@ -69,10 +69,9 @@ type tickets struct {
 }
 
 // hasRead reports whether the store has read its disk since it first saw a ticket: all its copies if it is small or the check is deep, and otherwise a probe.
-func (s *server) hasRead(ticket string, deep bool) bool {
+func (s *server) hasRead(ticket string, deep bool) (read, all bool) {
 	const plenty = 1024
 	usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
-	small := max(usage.Bytes, usage.Objects*leastScrubCost)/smallSeconds <= cmp.Or(s.cfg.ScrubRate, DefaultScrubRate)
 	s.tickets.mu.Lock()
 	defer s.tickets.mu.Unlock()
 	r, known := s.tickets.rounds[ticket]
@@ -81,13 +80,17 @@ func (s *server) hasRead(ticket string, deep bool) bool {
 			maps.DeleteFunc(s.tickets.rounds, func(_ string, r round) bool { return r.over() })
 		}
 		r = s.probes.next()
-		if small || deep {
+		if s.isSmall(usage) || deep {
 			r = s.readings.next()
 		}
 		s.tickets.rounds[ticket] = r
 	}
 	r.request()
-	return r.over()
+	return r.over(), r.of == s.readings
+}
+
+func (s *server) isSmall(usage packs.Usage) bool {
+	return max(usage.Bytes, usage.Objects*leastScrubCost)/smallSeconds <= cmp.Or(s.cfg.ScrubRate, DefaultScrubRate)
 }
 
 // readOnRequest reads all the copies whenever a check asks, as fast as the disk gives them.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
@@ -183,4 +184,23 @@ func TestAStoreAsksForAnAuditOnceARestoreHasLiftedTombstones(t *testing.T) {
 	})
 	g.client.Remember(t.Context(), g.stores[0].Token(auth.Store), g.Directory().Servers(api.Role_ROLE_STORE, ""), storeclient.Generations{name: after.Generation})
 	waittest.Until(t, "the audit has been taken", func() bool { s := g.inspect("", false)[name].Standing; return s != nil && !s.Revived })
+}
+
+func TestDamageOnOneDiskHasTheOtherCopiesOfItsObjectsRead(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 3600}, anyAddress, Config{ScrubRate: 1}, "s0", "s1")
+	waittest.Until(t, "the first surveys", g.surveyed)
+	all := g.putMany(1, 10)
+	g.flip(g.stores[0], all[2])
+	g.flip(g.stores[1], all[7])
+	waittest.Until(t, "a plain check passes", func() bool { return g.settled("plain", false) })
+	if !g.inspect("plain", false)[g.stores[1].Name].Standing.OnlyProbed {
+		t.Error("it vouches for copies that it has not read")
+	}
+	first := storeclient.ID{Key: all[2].GetObject(), Hash: parcel.HashFrom(all[2].GetManifestHash())}
+	g.client.Verify(t.Context(), g.stores[0].Token(auth.Store), g.Directory().Node(g.stores[0].Name), []storeclient.ID{first})
+	waittest.Until(t, "the other store finds its own", func() bool { return g.inspect("", false)[g.stores[1].Name].Erred != "" })
+	waittest.Until(t, "both are mended", func() bool { return g.settled("", false) })
+	g.stores[0].stop()
+	g.mustRead(all)
 }

@@ -93,6 +93,7 @@ type server struct {
 
 	probes, readings *rounds
 	tickets          tickets
+	ailing           atomic.Pointer[[]string] // the stores whose vigils are not over
 
 	repairWarnings rate.Sometimes
 
@@ -145,7 +146,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.SetStatus(s.status)
 	s.addMetrics()
 	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), s.space)
-	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.sendStraysHome, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run, s.tail.Run)
+	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.sendStraysHome, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, s.readForAiling, checkpoints.Run, s.tail.Run)
 }
 
 func (s *server) patience() time.Duration {
@@ -174,7 +175,7 @@ func (s *server) status() *api.NodeStatus {
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}
-	status.Problems, status.FindsSlow = slices.Concat(status.Problems, s.diskProblems(), s.tail.Problems()), s.racer.Paces.Outliers()
+	status.Problems, status.FindsSlow = slices.Concat(status.Problems, s.diskProblems(), s.vigilProblems(usage), s.tail.Problems()), s.racer.Paces.Outliers()
 	if n := lacking[secondSite]; n > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs whose copies are all at one site", n))
 	}

@@ -45,6 +45,8 @@ type Holding struct {
 	// start, since its disk may be old or empty, when it rebuilds its index, and when a restore lifts its tombstones.
 	Generation string `json:"run"`
 	Has        []bool `json:"has"` // true too for an object that it knows is deleted
+	// Erred is empty until it has found a bad copy since it started, and changes with each.
+	Erred string `json:"erred,omitempty"`
 	// Uploading is the places in the list of the objects that a client was storing through it, just before it looked.
 	Uploading []int `json:"uploading,omitempty"`
 	// Whole says, for Verify, which of them it has just read through and means to keep.
@@ -76,6 +78,8 @@ type Standing struct {
 	// Verifies is always set, for leaders of release 0.6. Read says that it has read its copies for the ticket of Inspect.
 	Verifies bool `json:"verifies"`
 	Read     bool `json:"read"`
+	// OnlyProbed qualifies Read: it has too many copies, and has read none.
+	OnlyProbed bool `json:"only_probed,omitempty"`
 	// Revived says that a restore has lifted tombstones since the last audit, so the log may name objects that were deleted.
 	Revived bool `json:"revived"`
 	// Audited is what Remember last gave it.
