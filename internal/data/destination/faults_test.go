@@ -177,3 +177,14 @@ func TestAFolderThatHasGoneIsNotMadeAgain(t *testing.T) {
 		t.Errorf("it has made %v, with %v", left, err)
 	}
 }
+
+func TestAListingThatS3CutsShortShowsNoFolderEmpty(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")
+	}))
+	defer server.Close()
+	if _, err := folderAt(t, &api.Destination{Url: "s3+" + server.URL + "/bucket"}).Find(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "short") {
+		t.Error(err)
+	}
+}

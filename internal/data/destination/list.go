@@ -88,6 +88,7 @@ func (s s3) list(ctx context.Context, folder string) (names []string, _ error) {
 			XMLName               xml.Name `xml:"ListBucketResult"`
 			Keys                  []string `xml:"Contents>Key"`
 			Folders               []string `xml:"CommonPrefixes>Prefix"`
+			IsTruncated           bool
 			NextContinuationToken string
 		}
 		if err := s.ask(ctx, request{method: http.MethodGet, url: s.bucket.Query(query)}, &page); err != nil {
@@ -98,7 +99,9 @@ func (s s3) list(ctx context.Context, folder string) (names []string, _ error) {
 				names = append(names, name)
 			}
 		}
-		if page.NextContinuationToken == "" {
+		if next := page.NextContinuationToken; page.IsTruncated && (next == "" || next == query.Get("continuation-token")) {
+			return nil, fmt.Errorf("%s cuts the listing of %q short and does not say how to go on", s.base.Host, folder)
+		} else if next == "" {
 			return names, nil
 		}
 		query.Set("continuation-token", page.NextContinuationToken)
