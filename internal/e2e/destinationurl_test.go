@@ -117,3 +117,28 @@ func TestAnOpenDeliveryBeginsAgainAtANewURL(t *testing.T) {
 	finish()
 	must(os.Stat(next + "/skim/0/o"))
 }
+
+func TestOnlyCopiesHoldTheirDestinationAfterTheirDeliveryIsGivenUp(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.Run("export", "--cancel", g.submit("echo >o", "--wait", "--deliver", "disk:skim", "--drop-copies"), "disk:skim")
+	if g.moveTo(t.Context(), t.TempDir()) == nil {
+		t.Error("it has moved")
+	}
+}
+
+func TestARetryDoesNotCompleteAFolderThatHasLostAJob(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	g.Write(g.Work, "run.sh", []byte("test $1 = 0 || sleep 1000"))
+	task := g.submit("echo >o; sh run.sh {job}", "--count", "2", "--send", "run.sh", "--deliver", "disk:skim")
+	g.comesToSay("1 job delivered", "why", task)
+	g.Run("cancel", task)
+	must(0, os.Remove(g.disk+"/skim/0/o"))
+	g.Write(g.Work, "run.sh", nil)
+	g.Run("retry", task, "--cancelled", "--send", "run.sh")
+	g.says(1, "has lost 0/o", "wait", task)
+	g.Run("export", task, "disk:skim")
+	g.likeGet(task, "skim")
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -29,15 +30,8 @@ type move struct {
 // CheckMove refuses a new url for a destination, if the folders that have only copies have not gone there, or what is there is a copy that is or may become outdated.
 // A url with none of the folders is taken for new storage. from is nil if the destination is being added, perhaps again.
 func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) error {
-	var sole, others []*queue.Delivery
-	if err := svc.eachClaimed(func(d *queue.Delivery) bool {
-		if here := d.GetDestination() == to.GetName(); here && hasOnlyCopies(d) {
-			sole = append(sole, d)
-		} else if here {
-			others = append(others, d)
-		}
-		return true
-	}); err != nil {
+	sole, others, err := svc.foldersAt(to.GetName())
+	if err != nil {
 		return err
 	}
 	m, sample := move{Service: svc, from: from, to: to}, slices.Concat(spread(sole), spread(others))
@@ -52,6 +46,49 @@ func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) er
 		return err
 	}
 	return cmp.Or(each(ctx, others, m.check), ctx.Err())
+}
+
+// foldersAt returns the deliveries that have begun a folder at a destination, by whether that has only copies.
+func (svc *Service) foldersAt(destination string) (sole, others []*queue.Delivery, _ error) {
+	err := svc.Front.Log.View(func(r pebble.Reader) error {
+		return queue.List(r, "", 0, func(task uint64, p *queue.Progress) (bool, error) {
+			if p.GetDeliveries() == 0 || p.GetRetryOf() != 0 {
+				return true, nil
+			}
+			all, err := queue.Deliveries(r, task)
+			if err == nil && !slices.ContainsFunc(all, hasOnlyCopies) {
+				all, err = withForgotten(r, task, all)
+			}
+			for _, d := range all {
+				if here := d.GetDestination() == destination && d.GetClaimed(); here && hasOnlyCopies(d) {
+					sole = append(sole, d)
+				} else if here {
+					others = append(others, d)
+				}
+			}
+			return true, err
+		})
+	})
+	return sole, others, err
+}
+
+// withForgotten adds a delivery that has dropped copies, and has since been given up or begun again.
+func withForgotten(r pebble.Reader, task uint64, all []*queue.Delivery) ([]*queue.Delivery, error) {
+	chain, err := queue.ReadChain(r, task)
+	if err != nil || !chain[0].Info.GetDelivery().GetDropCopies() {
+		return all, err
+	}
+	err = chain.Each(0, queue.Committed, func(v *queue.View, number uint32) (bool, error) {
+		job, err := v.Job(number)
+		if err != nil || !job.History.GetDropped() || job.Output() == nil {
+			return true, err
+		}
+		d := proto.CloneOf(chain[0].Info.GetDelivery())
+		d.Task, d.Jobs, d.Claimed, d.Closed, d.Stopped = task, 1, true, true, "given up"
+		all = append(all, d)
+		return false, nil
+	})
+	return all, err
 }
 
 // each stops at the first error.

@@ -149,7 +149,7 @@ func hitch(err error) *api.Hitch {
 	}
 	return &api.Hitch{
 		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked),
-		Lasting: errors.Is(err, destination.ErrTaken) || errors.Is(err, destination.ErrName) || errors.Is(err, errForeign),
+		Lasting: errors.Is(err, destination.ErrTaken) || errors.Is(err, destination.ErrName) || errors.Is(err, errForeign) || errors.Is(err, errLost),
 	}
 }
 

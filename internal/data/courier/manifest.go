@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 
 	"github.com/zeebo/blake3"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/internal/data/destination"
 	"example.org/tess/internal/data/parcel"
@@ -52,6 +54,11 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 		return err
 	}
 	t.removed = new(uint32(len(removed)))
+	if t.order.GetRetried() {
+		if err := t.checkListed(ctx, io.NewSectionReader(spool, 0, size)); err != nil {
+			return err
+		}
+	}
 	if err = t.folder.Put(ctx, file, false); errors.Is(err, destination.ErrTaken) {
 		if stands, lacks, err := t.stillStands(ctx, jobs, removed); err != nil {
 			return err
@@ -71,6 +78,28 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 		return fmt.Errorf("the manifest did not stay as it was written: %s", err.Error()) // which the next try mends
 	}
 	return nil
+}
+
+var errLost = errors.New("since it was delivered: export the task there again")
+
+// checkListed fails if the folder lacks a file of a manifest. A retry may come long after the other jobs, and after a purge.
+func (t *trip) checkListed(ctx context.Context, manifest io.Reader) error {
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(objectsAtOnce)
+	err := results.EachJob(manifest, func(job results.Job) error {
+		for _, f := range job.Files {
+			looks.Go(func() error {
+				name := results.JobFolder(job.Job) + "/" + f.Name
+				_, err := t.folder.Size(ctx, name)
+				if t.moved(); errors.Is(err, fs.ErrNotExist) && !t.folder.IsSpread() {
+					return fmt.Errorf("the folder has lost %s %w", name, errLost)
+				}
+				return err
+			})
+		}
+		return ctx.Err()
+	})
+	return cmp.Or(looks.Wait(), err)
 }
 
 // checkOlder refuses unless the manifest in the folder is the task's own, from before it had so many committed jobs.

@@ -19,8 +19,8 @@ const (
 // CheckCopy fails if the folder lacks a name that the original has, or its file called last has another size.
 // It looks only so far, and passes over what the original does not show.
 func (f *Folder) CheckCopy(ctx context.Context, original *Folder, last string) error {
-	if size, err := original.size(ctx, last); err == nil {
-		if got, err := f.size(ctx, last); err != nil || got != size {
+	if size, err := original.Size(ctx, last); err == nil {
+		if got, err := f.Size(ctx, last); err != nil || got != size {
 			return fmt.Errorf("its %s differs", last)
 		}
 	}
@@ -48,7 +48,8 @@ func (f *Folder) CheckCopy(ctx context.Context, original *Folder, last string) e
 	return nil
 }
 
-func (f *Folder) size(ctx context.Context, name string) (int64, error) {
+// Size fails with fs.ErrNotExist for a file that is not there.
+func (f *Folder) Size(ctx context.Context, name string) (int64, error) {
 	r, size, err := f.Read(ctx, name, 0)
 	if err != nil {
 		return 0, err
