@@ -71,11 +71,11 @@ func TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame(t *testing.T) {
 	g := start(t, func(*api.Settings) {})
 	g.eras("early", "late", "last", "signal")
 	g.Run("dataset", "add", "signal", "signal", "--meta", "xsec=1")
-	late, last := g.skim("late"), g.skim("last")
+	early, late, last := g.skim("early"), g.skim("late"), g.skim("last")
 	extend := func(name, task string, more ...string) []string {
 		return append([]string{"dataset", "add", name, "--extend", "--from-task", task}, more...)
 	}
-	g.Run("dataset", "add", "mc", "--from-task", g.skim("early"), "--glob=skim.txt", "--meta=xsec=1", "--meta=sumw=9")
+	g.Run("dataset", "add", "mc", "--from-task", early, "--glob=skim.txt", "--meta=xsec=1", "--meta=sumw=9")
 	g.refuses("would give them xsec=2", extend("mc", late, "--meta=xsec=2", "--meta=sumw=18")...)
 	g.refuses("would give them sumw=4", extend("mc", late, "--meta=xsec=1", "--meta=sumw=4")...)
 	g.Run(extend("mc", late, "--meta=xsec=1", "--meta=sumw=18")...)
