@@ -3,6 +3,7 @@
 import collections
 import functools
 import os
+import pickle
 import time
 from types import SimpleNamespace
 
@@ -29,7 +30,7 @@ EVENTS = ak.Array(
 LAYOUTS = {"large files": [[400, 400, 400], [400, 400]], "skims": [[1], [2], [40], [12, 25]]}  # by file, its ranges
 
 
-def judge(fn, files):
+def judge(fn, files, seconds=0.01):
     """Do as a job and result() do."""
     work = parcel.Work(fn, None, None, None, True, tess.chunk.is_wanted(fn))
     trials, evidence, answers, at = trying.Trials(SimpleNamespace(value=work, classes={})), Evidence(), [], 0
@@ -38,7 +39,7 @@ def judge(fn, files):
             events, at, own = EVENTS[at : at + length], at + length, Evidence(ranges=1)
             chunk = tess.Chunk(path=f"d/it's {number}.root", first=first, last=first + length, file_seed=number + 1)
             answers.append(work.call(events, chunk))
-            trials.after(trials.filled(answers[-1]), events, chunk, 0.01, own)
+            trials.after(trials.filled(answers[-1]), events, chunk, seconds, own)
             evidence.add(Evidence.loads(own.dumps()))
     functools.reduce(functools.partial(adding.add, added=evidence.added), answers)
     return evidence.flaw() or evidence.doubt()
@@ -134,6 +135,10 @@ SOUND = {
     "the same with a fixed seed": lambda e: np.histogram(smeared(e, 42, 0.3), 500, (0, 1000))[0],
     "a smeared Counter": lambda e, chunk: collections.Counter((smeared(e, chunk.seed, 0.1) // 10).tolist()),
     "a smeared rare count": lambda e, chunk: int((smeared(e, chunk.seed, 0.1) > 520).sum()),
+    "a much smeared rare sum": lambda e, chunk: smeared(rare(e), chunk.seed, 0.3).sum(),
+    "that of distinct events": lambda e, chunk: smeared(distinct(rare(e), "event"), chunk.seed + len(e), 0.6).sum(),
+    "a sum of rare noise": lambda e, chunk: noise(rare(e), chunk.seed).sum(),
+    "a rare count with a fixed seed": lambda e: {str(cut): int((smeared(e, 1, 0.1) > cut).sum()) for cut in (500, 600)},
     "a bootstrap": lambda e, chunk: np.random.default_rng(chunk.seed).poisson(1, (len(e), 50)).sum(0),
     "a prescale": lambda e, chunk: int((noise(e, chunk.seed) > 2).sum()),
     "the time taken": timed,
@@ -163,6 +168,10 @@ UNSOUND = {
     "an error of rare events": lambda e: np.sqrt(ak.sum(rare(e).w ** 2)),
     "a smeared error": lambda e, chunk: np.sqrt((smeared(e, chunk.seed) ** 2).sum()),
     "a maximum of rare events": lambda e: pt(rare(e)).max(initial=0),
+    "a much smeared one": lambda e, chunk: smeared(rare(e), chunk.seed, 0.3).max(initial=0),
+    "a much smeared mean of rare events": lambda e, chunk: ak.mean(
+        smeared(rare(e), chunk.seed, 0.3), mask_identity=True
+    ),
     "that of distinct ones": lambda e: pt(distinct(rare(e), "event")).max(initial=0),
     "a rare event's number": lambda e: ak.max(rare(e).event),
     "an array of rare events": lambda e: found if len(found := pt(rare(e))) else None,
@@ -192,9 +201,61 @@ def test_any_other_number_is_named_whatever_is_beside_it(sound, name):
     assert judge(beside(SOUND[sound], UNSOUND[name]), [[400, 400]]).startswith("result['z']['bad']")
 
 
-@pytest.mark.xfail(reason="2390: a few noisy values look like a sum", raises=AssertionError, strict=True)
-def test_a_much_smeared_maximum_of_rare_events_is_named():
-    assert judge(lambda e, chunk: smeared(rare(e), chunk.seed, 0.3).max(initial=0), [[400, 400]])
+def late(events):
+    """Return the one event, of all, that fills a number."""
+    return events[events.event.to_numpy() == 10**9 + 1990]
+
+
+def test_a_number_is_tried_however_many_were_filled_before_it():
+    def fn(events):
+        regions = collections.Counter(chr(97 + number % 10**4 // 100) for number in events.event.tolist())
+        return {"regions": regions, "most": pt(late(events)).max(initial=0)}
+
+    assert judge(fn, [[100] * 24]).startswith("result['most']")
+
+
+@pytest.mark.parametrize("others", [1, 200])
+def test_a_rare_place_of_a_common_array_is_tried(others):
+    assert "not a sum" in judge(lambda e: np.array([*[len(e)] * others, pt(late(e)).max(initial=0)]), [[400] * 6])
+
+
+@pytest.mark.parametrize(("join", "said"), [(np.max, "result['pt'] is not a sum"), (np.sum, "")])
+def test_a_slow_range_is_searched_for_its_rare_events(join, said):
+    found = judge(lambda e: {"n": len(e), "pt": join(pt(late(e)), initial=0)}, [[1200, 1200]], seconds=20)
+    assert found.startswith(said) and bool(found) == bool(said)
+
+
+def test_plain_numbers_are_looked_at_though_objects_have_used_up_the_time():
+    trials = trying.Trials(None)
+    trials._spare_seconds = 0
+    assert trials.filled({"a": {"most": 5, "none": 0}, "slow": Mean(1, 2)}).keys() == {"result['a']['most']"}
+
+
+def test_a_spread_of_two_events_that_lie_far_apart_is_named():
+    assert "not a sum" in judge(lambda e: np.ptp(found) if len(found := pt(rare(e))) else 0, [[800, 800]])
+
+
+def test_a_file_that_two_jobs_share_is_judged_by_the_other_files():
+    flaws = {f"result['part{number}.root']": " is not a sum" for number in range(6)}
+    evidence = Evidence(flaws=flaws, tried=set(flaws), added={"result['part77.root']"})
+    assert evidence.flaw() == "result['part77.root'] is not a sum"
+    evidence.tried.add("result['part8.root']")
+    assert not evidence.flaw()
+
+
+@pytest.mark.xfail(reason="2390: a very long array is tried only as a whole", raises=AssertionError, strict=True)
+def test_a_rare_place_of_a_very_long_array_is_tried():
+    assert judge(lambda e: np.array([*[len(e)] * 2000, pt(late(e)).max(initial=0)]), [[400] * 6])
+
+
+def test_evidence_of_other_releases_is_read():
+    names = "where entries events answer reached probes seconds randomness machine chunk"
+    seen = dict.fromkeys(names.split())
+    of_07 = {name: set() for name in ("lacks", "import_lacks", "reached", "gaps", "optional", "columns")}
+    old = Evidence.loads(pickle.dumps(of_07 | {"witnesses": [seen]}))
+    assert len(old.witnesses) == 1 and not (old.gaps or old.flaw() or old.doubt())
+    new = Evidence.loads(pickle.dumps(of_07 | {"witnesses": [seen | {"more": 1}], "verdicts": ["bad"]}))
+    assert len(new.witnesses) == 1 and "does not know" in new.gaps.pop()
 
 
 def test_an_array_may_have_a_place_for_each_event():

@@ -23,7 +23,7 @@ EVENTS = ak.Array({"number": np.arange(600), "x": RNG.exponential(30, 600), "w":
 def flaw(fn, reduce=None, events=EVENTS, rare=frozenset()):
     work = parcel.Work(fn, reduce, None, None, True, tess.chunk.is_wanted(fn))
     order = trials.Order(events, tess.Chunk(last=len(events), file_seed=7), min(len(events), 300), len(events), rare)
-    flaws, failure = trials.Trial(work, {}, order).outcome()
+    flaws, failure, _ = trials.Trial(work, {}, order).outcome()
     assert not failure
     return min(map("".join, flaws.items()), default="")
 

@@ -14,7 +14,8 @@ import re
 import signal
 import sys
 import time
-from collections.abc import Callable, Set
+from collections import Counter
+from collections.abc import Callable, Iterator, Set
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -33,6 +34,9 @@ _ROUNDING = 1e-3  # a sum of 10,000 numbers of 32 bits drifts by less
 _SMEARING = 0.05  # random numbers mostly move a mean by less
 _MANY, _LEAST_GROWTH = 256, 4  # with so many copies even a sum of mere noise grows 16 times
 _MANY_BYTES, _QUICK_SECONDS = 32 << 20, 0.3  # the most that those may take, and that a quarter of them may
+_MOST_PLACES = 1024  # of an array in which each is a number of its own
+_MOST_WIDENING = 40  # times the usual entries, for the rare numbers of a slow range
+_SEARCH_SECONDS = 15  # for the events of rare random numbers
 _POWERS = {0: "stays as it is", 0.5: "grows only as a square root", -0.5: "shrinks"}
 _CLOCK, _MOST_READS = re.compile(r"(time|perf_counter|monotonic|process_time)(_ns)?|now"), 8
 _NO_SUM = "is not a sum over events: it"
@@ -44,20 +48,32 @@ class Order(NamedTuple):
     chunk: Chunk
     entries: int  # how many of the events a call may take
     so_far: int  # how many the process has had
-    rare: Set[str] = frozenset()  # if those entries leave any of these numbers at 0, a few calls take all
+    rare: Set[str] = frozenset()  # if those entries leave any of these places at 0, a few calls take all,
+    search_seconds: float = 0  # or else those that fill them, if a search may take any time
 
 
 class Outcome(NamedTuple):
     flaws: dict[str, str]  # as in Evidence
     failure: str = ""  # why there may be more
+    tried: Set[str] = frozenset()  # the places that the trial's events have filled
 
 
 def _numbers(value: object) -> Flat:
     return {way: leaf for way, leaf in comparing.flatten(value).items() if type(leaf) is not str}
 
 
-def filled(value: object) -> set[str]:
-    return {way for way, leaf in _numbers(value).items() if np.count_nonzero(leaf)}
+def filled(value: object) -> Flat:
+    return {way: leaf for way, leaf in _numbers(value).items() if np.count_nonzero(leaf)}
+
+
+def places(numbers: Flat, most: int = _MOST_PLACES) -> set[str]:
+    """Return the ways to some numbers, and to each that is not 0 in those arrays that have at `most` so many."""
+    arrays = ((way, leaf) for way, leaf in numbers.items() if 1 < leaf.size <= most)
+    return {*numbers, *(f"{way}[{at}]" for way, leaf in arrays for at in np.flatnonzero(leaf).tolist())}
+
+
+def _one_of_each_kind(ways: Set[str]) -> set[str]:
+    return set({witness.kind(way): way for way in sorted(ways)}.values())
 
 
 def _size(leaf: Any) -> float:
@@ -115,12 +131,14 @@ def _has_moved(here: Any, later: Any) -> bool:
     return later is None or (here.shape == later.shape and bool(2 * np.count_nonzero(later[here != 0]) <= count))
 
 
-def _is_sum(way: str, *sides: Flat) -> bool:
-    """Tell an array to which two parts contribute just what the whole has: both to one number, or each to many."""
+def _is_sum(way: str, suspects: list[int], *sides: Flat) -> bool:
+    """Tell an array to which two parts contribute just what the whole has: both to one suspect, or each to many."""
     if not all(way in side and side[way].shape == sides[1][way].shape for side in sides[1:] + sides[:1]):
         return False
     whole, left, right = (side[way] for side in sides)
-    is_telling = ((left != 0) & (right != 0)).any() or min(map(np.count_nonzero, (left, right))) >= _FEWEST_ENTRIES
+    suspects = [at for at in suspects if 0 <= at < whole.size]
+    in_left, in_right = (np.ravel(side != 0)[suspects or ...] for side in (left, right))
+    is_telling = (in_left & in_right).any() or min(in_left.sum(), in_right.sum()) >= _FEWEST_ENTRIES
     return bool(is_telling and _is_alike(1.0 * left + right, whole, _ROUNDING))
 
 
@@ -132,6 +150,8 @@ class Trial:
         self._events, self._chunk = order.events, order.chunk
         self._are_few = len(self._events) < _FEWEST_ENTRIES  # so that they are repeated, and their order tells nothing
         self._identity: str | None = None  # the column by which the function drops repeated events
+        self._rare: Set[str] = set()  # the ways of the order's that the entries fill
+        self._stunted_groups: list[tuple[Any, set[str]]] = []  # a few entries, and those of them that hardly grow there
 
     def outcome(self, patience: int = 0) -> Outcome:
         """The process ends if it has no first answer after `patience` seconds, as when it waits for a lost thread."""
@@ -141,22 +161,47 @@ class Trial:
             answer = self._call(entries)
         finally:
             signal.alarm(earlier_alarm)
-        if count < len(self._events) and rare and not rare <= filled(answer):
-            answer = self._call(entries := np.arange(len(self._events)))
+        if count < len(self._events) and (lacking := rare and rare - places(filled(answer))):
+            answer = self._call(entries := self._widened(entries, lacking))
+        tried = places(filled(answer))
         if kept := self._kept(answer, entries, len(entries) / self._order.so_far):
             return Outcome({"": kept})
         if self._work.reduce or not adding.has_sums(answer):
-            return Outcome({})
+            return Outcome({}, tried=tried)
         among = np.arange(100 if self._are_few else max(count, _FEWEST_ENTRIES)) % len(self._events)
+        self._rare = rare & filled(answer).keys()
         found, failure = self._broken_laws(entries, among)
         if found and self._drops_repeats(entries, found.keys()):
             found, failure = self._broken_laws(entries, among)
         for way in found.keys() & self._times(np.arange(count)) if found else ():
             del found[way]
         path = repr(self._chunk.path)
-        return Outcome({way.replace(path, witness.ANY_FILE): what for way, what in found.items()}, failure)
+        return Outcome({way.replace(path, witness.ANY_FILE): what for way, what in found.items()}, failure, tried)
 
-    def _broken_laws(self, entries: Any, among: Any) -> Outcome:
+    def _widened(self, entries: Any, lacking: Set[str]) -> Any:
+        everything = np.arange(len(self._events))
+        if not self._order.search_seconds:
+            return everything
+        most, until = _MOST_WIDENING * len(entries), time.monotonic() + self._order.search_seconds
+        for some, _ in self._fillers(everything, _one_of_each_kind(lacking), len(entries), until):
+            entries = wider if len(wider := np.union1d(entries, some)) <= most else entries
+        return entries
+
+    def _fillers(self, entries: Any, wanted: set[str], most: int, until: float) -> Iterator[tuple[Any, set[str]]]:
+        """Halve the entries that fill some places, down to at `most` so many. Yield each part with those it fills."""
+        for half in np.array_split(entries, 2) if len(entries) > most else ():
+            if wanted and time.monotonic() < until and (found := wanted & self._filled_by(half)):
+                yield from self._fillers(half, found, most, until)
+                wanted = wanted - found
+        if wanted:
+            yield entries, wanted
+
+    def _filled_by(self, entries: Any) -> set[str]:
+        with suppress(Exception):  # the function's, as on a part in which no event passes
+            return places(filled(self._call(entries)))
+        return set()
+
+    def _broken_laws(self, entries: Any, among: Any) -> tuple[dict[str, str], str]:
         found, failure = dict[str, str](), ""
         for law, some in ((self._with_copies, entries), (self._unlike_its_parts, among)):
             try:
@@ -165,7 +210,7 @@ class Trial:
                 if isinstance(error, OSError) and error.errno == errno.EROFS:
                     raise
                 failure = f"raised {error!r}"
-        return Outcome(found, failure)
+        return found, failure
 
     def _drops_repeats(self, entries: Any, ways: Set[str]) -> bool:
         """Find a column by which copies must be told apart to count, and tell them apart by it from now on."""
@@ -178,11 +223,21 @@ class Trial:
                 for way in one.keys() & two.keys() & other.keys() & ways
             )
 
+        def counts_many_twins(some: Any, stunted: set[str]) -> bool:
+            """This is for a rare number, which may be too random for the other."""
+            one, many, other = (_numbers(self._call(some, 0, 0, *n)) for n in ((1, 1), (_MANY, 1), (_MANY, 3)))
+            return any(
+                _size(many[way]) > _MANY / 8 * _size(one[way]) > 0 and _doubles(many[way], 2 * other[way])
+                for way in one.keys() & many.keys() & other.keys() & stunted
+            )
+
         halves = [half for half in np.array_split(entries, 2) if len(half)]
         for column in twins.candidates(self._events):
             self._identity = column
             with suppress(Exception):  # the function's, at a number that it cannot use
                 if any(counts_twins(half, turn) for turn in range(3) for half in halves):
+                    return True
+                if any(counts_many_twins(*group) for group in self._stunted_groups * 6):
                     return True
         return False
 
@@ -216,8 +271,10 @@ class Trial:
         """Find an array that grows if each event comes twice, or a number that does not. Halves need no more memory."""
         found, doubtful = dict[str, str](), set[str]()
         longer = f" is an array whose shape follows the range's: {adding.PER_EVENT}"
-        for half in filter(len, np.array_split(entries, 2)):
+        unfilled, lagging = set(self._rare), dict[str, list[int]]()
+        for half in self._halves(entries, unfilled):
             once, twice = self._call(half), self._call(half, times=2)
+            unfilled.difference_update(filled(once))
             short, long = dict(adding.shapes(once)), dict(adding.shapes(twice))
             found |= {f"result{where}": longer for where in short if long.get(where, short[where]) != short[where]}
             one, two = _summands(once), _numbers(twice)
@@ -227,23 +284,48 @@ class Trial:
                 if suspects := {s for s in suspects if s[0] not in found and (s[2] < 0 or not self._are_few)}:
                     mixed, times = dice.permutation(half), 100 // len(half) if self._are_few else 2 + turn % 3
                     suspects &= _lagging(self._call(mixed, 0, turn), self._call(mixed, 0, turn, times), times)
-            found |= {way: f" {_NO_SUM} {_POWERS[power]} if each comes twice. {_REMEDY}" for way, power, _ in suspects}
+            for way, power, at in suspects:
+                found[way] = f" {_NO_SUM} {_POWERS[power]} if each comes twice. {_REMEDY}"
+                lagging.setdefault(way, []).append(at)
         with suppress(Exception):  # the function's, which may need more than a dozen events
-            stunted = self._stunted(entries, set(filter(_is_content, doubtful - found.keys())))
-            found |= dict.fromkeys(stunted, f" {_NO_SUM} hardly grows if each comes {_MANY} times. {_REMEDY}")
+            for way in self._all_stunted(entries, set(filter(_is_content, doubtful - found.keys()))):
+                found[way] = f" {_NO_SUM} hardly grows if each comes {_MANY} times. {_REMEDY}"
         if found:  # copies lie further on in the file, where a function that goes by entry fills other bins, or none
             with suppress(Exception):  # the function's, at entries that the file lacks
                 here, later = (_numbers(self._call(entries, start)) for start in (0, max(len(entries), _MANY)))
                 found = {way: what for way, what in found.items() if not _has_moved(here.get(way), later.get(way))}
         if found and len(entries) > 1:  # real events have the last word
             sides = [_numbers(self._call(some)) for some in (entries, entries[::2], entries[1::2])]
-            return {way: what for way, what in found.items() if not _is_sum(way, *sides)}
+            return {way: what for way, what in found.items() if not _is_sum(way, lagging.get(way, []), *sides)}
         return found
 
-    def _stunted(self, entries: Any, ways: set[str]) -> set[str]:
-        """Of numbers too random for that, find those that are added, and on average hardly grow with many copies."""
+    def _halves(self, entries: Any, unfilled: set[str]) -> Iterator[Any]:
+        """Yield both halves, and then others that fill what is still `unfilled`, as a spread of two events may be."""
+        yield from filter(len, np.array_split(entries, 2))
+        for seed in range(4):
+            for half in map(np.sort, np.array_split(np.random.default_rng(seed).permutation(entries), 2)):
+                if unfilled and not self._are_few and unfilled & self._filled_by(half):
+                    yield half
+
+    def _all_stunted(self, entries: Any, ways: set[str]) -> Iterator[str]:
+        """Try any dozen events, and then for each number of the order's a dozen that fill it."""
+        yield from (found := self._stunted(entries, ways))
+        rare = set() if self._are_few else _one_of_each_kind((ways - found) & self._rare)
+        for some, theirs in self._fillers(entries, rare, _FEWEST_ENTRIES, until := time.monotonic() + _SEARCH_SECONDS):
+            if len(some) > _FEWEST_ENTRIES or len(some) == len(entries) or time.monotonic() > until:
+                continue
+            if found := self._stunted(some, theirs, blanks=ROUNDS // 2):
+                self._stunted_groups.append((some, found))
+                yield from found
+
+    def _stunted(self, entries: Any, ways: set[str], blanks: int = 0) -> set[str]:
+        """Of numbers too random for two copies, find those that are added, and on average hardly grow with many.
+
+        Each may be 0 in `blanks` of the rounds, as when its event is smeared across a cut.
+        """
         dice, count = np.random.default_rng(0), min(len(entries), _FEWEST_ENTRIES)
         room = dict.fromkeys(ways if ways and self._can_take_many(entries[:count]) else (), 0.0)
+        missed = Counter[str]()
         for turn in range(1, ROUNDS):
             if not room:
                 break
@@ -252,10 +334,13 @@ class Trial:
             some = dice.choice(entries, count, replace=False)
             once, often = self._call(some, 0, turn), self._call(some, 0, turn, _MANY)
             few, many = _summands(once), _numbers(often)
+            missed.update(room.keys() - few.keys())
+            gains = {way: _LEAST_GROWTH * _size(leaf) for way, leaf in few.items()}
             room = {
                 way: left
-                for way in room.keys() & few.keys() & many.keys()
-                if (left := room[way] + _LEAST_GROWTH * _size(few[way]) - _size(many[way])) > 0
+                for way in room.keys() & many.keys()
+                if missed[way] <= blanks
+                and (left := room[way] + gains.get(way, 0) - (way in few) * _size(many[way])) >= 0
             }
         return room.keys() - self._draws(entries[:count]) if room else set()
 

@@ -10,19 +10,26 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from tess import forks, parcel, receiving, trials
+import numpy as np
+
+from tess import adding, forks, parcel, receiving, trials, witness
 from tess.chunk import Chunk
+from tess.comparing import Flat
 from tess.places import mount
 from tess.witness import ANY_FILE, Evidence
 
 _MOST_ENTRIES = 10_000
 _CALL_SECONDS = 0.25  # a slower function is tried on fewer entries
-_RANGE_SECONDS = 10  # and never on a whole range that took longer
-_MOST_TRIALS = 6  # in one process, for each of the two reasons
+_RANGE_SECONDS = 10  # and a range that took longer is searched for its rare events
+_MOST_TRIALS = 6  # in one process, for each reason and kind of number
+_FEW_PLACES = 8  # an array of so few may hold numbers that have nothing to do with each other
+_MOST_KEYS = 1000  # a longer dictionary goes by event
+_TRIAL_CALLS = 7  # about what a trial of sound work takes
 _LIKENESS_BYTES = 32 << 20  # of the working folder are copied for a function that writes there
 
 
@@ -75,51 +82,55 @@ def obey(file: Path, got: receiving.Received) -> None:
 
 
 class Trials:
-    """Tries the first range, and those that are far longer or fill a number that was 0.
+    """Tries the first range, those that are far longer, and each that fills a number which no trial has filled.
 
-    Keys by file or by event use those trials up. So it also tries a range that fills an untried number a second time.
+    Keys by file or by event never end, so numbers of one kind share a few trials, and a few more for those that are
+    filled a second time. A new bin of a long array is tried only while that takes a small share of the time.
     """
 
     def __init__(self, got: receiving.Received) -> None:
         self._got, self._entries, self._longest = got, 0, 0
-        self._for_news = self._for_repeats = _MOST_TRIALS
-        self._spare_seconds = 2.0  # for looking at answers
-        self._seen, self._offered = set[str](), set[str]()  # the numbers that ranges have filled, and tried ranges
-        self._can_fork, self._has_files_as_keys = True, False
+        self._for_news, self._for_repeats = Counter[str](), Counter[str]()  # by kind, the trials so far
+        self._spare_seconds = self._seconds_for_bins = 2.0  # the first for looking into objects
+        self._seen, self._tried = set[str](), set[str]()  # the places that ranges have filled, and trials
+        self._can_fork, self._has_files_as_keys, self._is_over = True, False, False
 
-    def after(self, filled: set[str], events: Any, chunk: Chunk, seconds: float, evidence: Evidence) -> None:
+    def after(self, filled: Flat, events: Any, chunk: Chunk, seconds: float, evidence: Evidence) -> None:
         self._entries += len(events)
         self._spare_seconds += seconds / 50
+        self._seconds_for_bins += seconds / 10
         count = min(len(events), _MOST_ENTRIES, int(len(events) * _CALL_SECONDS / max(seconds, 1e-6)) + 1)
-        if self._is_due(filled, count):
-            rare = filled - self._offered if seconds < _RANGE_SECONDS else set()
-            self._longest, self._offered = max(self._longest, count), self._offered | filled
-            flaws, failure = self._outcome(trials.Order(events, chunk, count, self._entries, rare), seconds)
+        is_due = self._is_due(trials.places(filled, _FEW_PLACES) - self._tried, count)
+        has_time = self._seconds_for_bins > _TRIAL_CALLS * seconds and not self._got.value.reduce
+        rare = trials.places(filled) - self._tried if is_due or has_time else set()
+        if not self._is_over and (is_due or rare - filled.keys()):
+            self._longest, began = max(self._longest, count), time.monotonic()
+            order = trials.Order(events, chunk, count, self._entries, rare, 2 * seconds * (seconds > _RANGE_SECONDS))
+            flaws, failure, tried = self._outcome(order, seconds)
+            self._seconds_for_bins -= (time.monotonic() - began) * (not is_due)
+            self._tried |= rare if failure else tried
             evidence.flaws |= flaws
             if failure:
                 evidence.untried |= dict.fromkeys({"", *filled}, f"in a job the function {failure}")
             else:
-                evidence.tried |= {"", *filled}
+                evidence.tried |= {"", *filled.keys() & tried}
             self._has_files_as_keys |= any(ANY_FILE in way for way in flaws)
-            if "" in flaws:
-                self._for_news = self._for_repeats = 0
+            self._is_over |= "" in flaws
         if self._has_files_as_keys:
             evidence.files.add(repr(chunk.path))
 
-    def _is_due(self, filled: set[str], count: int) -> bool:
-        again = filled & self._seen
-        self._seen |= filled
-        if self._for_news and (filled - again or count >= 8 * self._longest):
-            self._for_news -= 1
-        elif self._for_repeats and again - self._offered:
-            self._for_repeats -= 1
-        else:
-            return False
-        return True
+    def _is_due(self, untried: set[str], count: int) -> bool:
+        is_due, again = count >= 8 * self._longest, untried & self._seen
+        self._seen |= untried
+        for so_far, ways in ((self._for_news, untried - again), (self._for_repeats, again)):
+            kinds = {kind for kind in map(witness.kind, ways) if so_far[kind] < _MOST_TRIALS}
+            so_far.update(kinds)
+            is_due |= bool(kinds)
+        return is_due
 
     def _outcome(self, order: trials.Order, seconds: float) -> trials.Outcome:
         def run(work: Callable[[], object]) -> trials.Outcome:
-            limit = 60 + 4 * trials.ROUNDS * min(seconds, 2)
+            limit = 60 + 4 * trials.ROUNDS * min(seconds, 2) + 2 * order.search_seconds
             return trials.Outcome(*forks.run(functools.partial(_apart, work), limit))
 
         try:
@@ -133,17 +144,23 @@ class Trials:
                 self._can_fork = False
                 return self._outcome(order, seconds)
             if isinstance(error, forks.Lost) or not self._can_fork:
-                self._for_news = self._for_repeats = 0
+                self._is_over = True
             return trials.Outcome({}, str(error))
 
-    def filled(self, answer: object) -> set[str]:
-        """Return the ways to the numbers that are not 0, or none if looking for them has taken too long."""
+    def filled(self, answer: object) -> Flat:
+        """Return the numbers that are not 0, or only those outside lists and objects if that has taken too long."""
         began = time.monotonic()
         try:
-            is_wanted = self._spare_seconds > 0 and (self._for_news or self._for_repeats)
-            return trials.filled(answer) if is_wanted else set()
+            return {} if self._is_over else trials.filled(answer if self._spare_seconds > 0 else _bare(answer))
         except Exception:  # from any class's __reduce__; the first trial meets it too, and says so
             self._spare_seconds = -math.inf
-            return set()
+            return {}
         finally:
-            self._spare_seconds -= time.monotonic() - began
+            self._spare_seconds -= (time.monotonic() - began) * (self._spare_seconds > 0)
+
+
+def _bare(answer: Any) -> object:
+    """Return the part of an answer that takes about as long to look at as to add."""
+    if adding.is_by_key(answer):
+        return {key: _bare(item) for key, item in answer.items()} if len(answer) <= _MOST_KEYS else None
+    return answer if isinstance(answer, int | float | np.number | np.ndarray) else None

@@ -10,6 +10,7 @@ import random
 import re
 import sys
 import zlib
+from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -21,12 +22,19 @@ from tess.ledger import Lack
 SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
 ANY_FILE = "\0"  # stands for a file's path in the way to a number
 _QUOTED = re.compile(r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\"""")
+_NUMBERS = re.compile(r"\b[0-9a-fA-F]{4,}\b|-?\d+(\.\d+)?(e[+-]\d+)?")
 MOST_RARE = 4  # ranges that go home only because they fill a number that no other does
+_ENOUGH_OF_A_KIND = 6  # as many as a process tries
 _TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
 _TRACED = 600_000  # calls and instructions in Python 3.11, which can only watch code by slowing it down
 
 Probes: TypeAlias = dict[str, tuple[dict[str, float], dict[str, float]]]
 """By own function and the texts given to it, the sizes of its arguments and other values as it first returned."""
+
+
+def kind(way: str) -> str:
+    """Return what the ways have in common whose keys differ only by a number, such as an event's, run's or file's."""
+    return _NUMBERS.sub("#", way)
 
 
 class Witness(NamedTuple):
@@ -66,9 +74,17 @@ class Evidence:
 
     def flaw(self) -> str:
         """Say why the sum of the ranges' answers is wrong."""
-        return min(
-            (way.replace(ANY_FILE, "chunk.path") + self.flaws[way] for way in self._added(self.flaws)), default=""
-        )
+        flaws = self._presumed() | self.flaws
+        return min((way.replace(ANY_FILE, "chunk.path") + flaws[way] for way in self._added(flaws)), default="")
+
+    def _presumed(self) -> dict[str, str]:
+        """Judge an untried number by its kind, if several of that were tried, and none was a sum."""
+        if not self.flaws:
+            return {}
+        counts, sound = Counter(map(kind, self.flaws)), set(map(kind, self.tried - self.flaws.keys()))
+        flawed = {kind(way): what for way, what in self.flaws.items()}
+        kinds = ((way, kind(way)) for way in self.added - self.tried)
+        return {way: flawed[its] for way, its in kinds if counts[its] >= _ENOUGH_OF_A_KIND and its not in sound}
 
     def doubt(self) -> str:
         """Say why that cannot be told."""
@@ -109,8 +125,14 @@ class Evidence:
 
     @classmethod
     def loads(cls, data: bytes) -> "Evidence":
-        fields = pickle.loads(data)
-        return cls(**fields | {"witnesses": [Witness(**witness) for witness in fields["witnesses"]]})
+        """What another release has added cannot be judged, so it leaves the result unchecked."""
+        stored, known = pickle.loads(data), vars(cls()).keys()
+        seen = [Witness(**{name: one[name] for name in one.keys() & Witness._fields}) for one in stored["witnesses"]]
+        evidence = cls(**{name: stored[name] for name in stored.keys() & known})
+        evidence.witnesses = seen
+        if any(stored[name] for name in stored.keys() - known):
+            evidence.gaps.add("its jobs made checks that this release of the package does not know")
+        return evidence
 
 
 def machine() -> str:

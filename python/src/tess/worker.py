@@ -115,7 +115,7 @@ class _Mapper:
         self._watcher = witness.Watcher(self._got.own) if self._work.check else None
         self._trials = Trials(self._got) if self._work.check else None
         self._longest, self._has_tried_shapes = 0, False
-        self._filled, self._witnessed = set[str](), set[str]()  # the numbers of the latest answer, and of all witnesses
+        self._filled, self._witnessed = dict[str, Any](), set[str]()  # by the latest answer, and by all witnesses
         self._rare_left = witness.MOST_RARE
 
     def serve(self) -> None:
@@ -164,9 +164,9 @@ class _Mapper:
         evidence.reached |= self._watcher.reached
         self._filled = self._trials.filled(answer)
         is_due = given or (reached and size <= witness.LARGE)
-        if is_due or (self._rare_left and self._filled - self._witnessed and size <= 8 * witness.SMALL):
+        if is_due or (self._rare_left and self._filled.keys() - self._witnessed and size <= 8 * witness.SMALL):
             self._rare_left -= not is_due
-            self._witnessed |= self._filled
+            self._witnessed.update(self._filled)
             about = results.dumps(answer), reached, probes, time.monotonic() - began, randomness, witness.machine()
             where = f"entries {first} to {first + count} of {unquote(url.rpartition('/')[2])}"
             given = zlib.compress(given or pickle.dumps(self._reader.read(first, first + count)), 1)
