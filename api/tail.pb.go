@@ -104,6 +104,7 @@ type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For Look: first see whether a leader is at work, and hang up on one that is not, whose last entries could still be on their way.
 	Settle        bool `protobuf:"varint,1,opt,name=settle,proto3" json:"settle,omitempty"`
+	Denials       bool `protobuf:"varint,2,opt,name=denials,proto3" json:"denials,omitempty"` // for Look: also give what the store's directory refuses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +146,13 @@ func (x *TailRequest) GetSettle() bool {
 	return false
 }
 
+func (x *TailRequest) GetDenials() bool {
+	if x != nil {
+		return x.Denials
+	}
+	return false
+}
+
 type TailStanding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -160,6 +168,7 @@ type TailStanding struct {
 	NowMs         int64                  `protobuf:"varint,11,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // by the same clock
 	Restarted     bool                   `protobuf:"varint,12,opt,name=restarted,proto3" json:"restarted,omitempty"`      // since it last heard a leader at work
 	Kept          *TailPoint             `protobuf:"bytes,13,opt,name=kept,proto3" json:"kept,omitempty"`                 // the last that a leader has sent
+	Denials       *Directory             `protobuf:"bytes,14,opt,name=denials,proto3" json:"denials,omitempty"`           // as in JoinRequest, if asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +290,13 @@ func (x *TailStanding) GetRestarted() bool {
 func (x *TailStanding) GetKept() *TailPoint {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *TailStanding) GetDenials() *Directory {
+	if x != nil {
+		return x.Denials
 	}
 	return nil
 }
@@ -569,9 +585,10 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"%\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"?\n" +
 	"\vTailRequest\x12\x16\n" +
-	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xd0\x03\n" +
+	"\x06settle\x18\x01 \x01(\bR\x06settle\x12\x18\n" +
+	"\adenials\x18\x02 \x01(\bR\adenials\"\xfe\x03\n" +
 	"\fTailStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06leader\x18\x02 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x120\n" +
@@ -586,7 +603,8 @@ const file_api_tail_proto_rawDesc = "" +
 	" \x01(\x03R\x05ledMs\x12\x15\n" +
 	"\x06now_ms\x18\v \x01(\x03R\x05nowMs\x12\x1c\n" +
 	"\trestarted\x18\f \x01(\bR\trestarted\x12&\n" +
-	"\x04kept\x18\r \x01(\v2\x12.tess.v1.TailPointR\x04kept\"7\n" +
+	"\x04kept\x18\r \x01(\v2\x12.tess.v1.TailPointR\x04kept\x12,\n" +
+	"\adenials\x18\x0e \x01(\v2\x12.tess.v1.DirectoryR\adenials\"7\n" +
 	"\tTailEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\x97\x02\n" +
@@ -646,27 +664,28 @@ var file_api_tail_proto_depIdxs = []int32{
 	0,  // 4: tess.v1.TailStanding.certain:type_name -> tess.v1.TailPoint
 	7,  // 5: tess.v1.TailStanding.directory:type_name -> tess.v1.Directory
 	0,  // 6: tess.v1.TailStanding.kept:type_name -> tess.v1.TailPoint
-	0,  // 7: tess.v1.TailAppend.leader:type_name -> tess.v1.TailPoint
-	2,  // 8: tess.v1.TailAppend.claim:type_name -> tess.v1.TailStanding
-	0,  // 9: tess.v1.TailAppend.committed:type_name -> tess.v1.TailPoint
-	0,  // 10: tess.v1.TailAppend.after:type_name -> tess.v1.TailPoint
-	3,  // 11: tess.v1.TailAppend.entries:type_name -> tess.v1.TailEntry
-	0,  // 12: tess.v1.TailAppend.kept:type_name -> tess.v1.TailPoint
-	2,  // 13: tess.v1.TailPart.standing:type_name -> tess.v1.TailStanding
-	3,  // 14: tess.v1.TailPart.entries:type_name -> tess.v1.TailEntry
-	1,  // 15: tess.v1.Tail.Look:input_type -> tess.v1.TailRequest
-	1,  // 16: tess.v1.Tail.Fetch:input_type -> tess.v1.TailRequest
-	4,  // 17: tess.v1.Tail.Follow:input_type -> tess.v1.TailAppend
-	6,  // 18: tess.v1.Tail.Rebase:input_type -> tess.v1.TailPart
-	2,  // 19: tess.v1.Tail.Look:output_type -> tess.v1.TailStanding
-	6,  // 20: tess.v1.Tail.Fetch:output_type -> tess.v1.TailPart
-	5,  // 21: tess.v1.Tail.Follow:output_type -> tess.v1.TailAck
-	5,  // 22: tess.v1.Tail.Rebase:output_type -> tess.v1.TailAck
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 7: tess.v1.TailStanding.denials:type_name -> tess.v1.Directory
+	0,  // 8: tess.v1.TailAppend.leader:type_name -> tess.v1.TailPoint
+	2,  // 9: tess.v1.TailAppend.claim:type_name -> tess.v1.TailStanding
+	0,  // 10: tess.v1.TailAppend.committed:type_name -> tess.v1.TailPoint
+	0,  // 11: tess.v1.TailAppend.after:type_name -> tess.v1.TailPoint
+	3,  // 12: tess.v1.TailAppend.entries:type_name -> tess.v1.TailEntry
+	0,  // 13: tess.v1.TailAppend.kept:type_name -> tess.v1.TailPoint
+	2,  // 14: tess.v1.TailPart.standing:type_name -> tess.v1.TailStanding
+	3,  // 15: tess.v1.TailPart.entries:type_name -> tess.v1.TailEntry
+	1,  // 16: tess.v1.Tail.Look:input_type -> tess.v1.TailRequest
+	1,  // 17: tess.v1.Tail.Fetch:input_type -> tess.v1.TailRequest
+	4,  // 18: tess.v1.Tail.Follow:input_type -> tess.v1.TailAppend
+	6,  // 19: tess.v1.Tail.Rebase:input_type -> tess.v1.TailPart
+	2,  // 20: tess.v1.Tail.Look:output_type -> tess.v1.TailStanding
+	6,  // 21: tess.v1.Tail.Fetch:output_type -> tess.v1.TailPart
+	5,  // 22: tess.v1.Tail.Follow:output_type -> tess.v1.TailAck
+	5,  // 23: tess.v1.Tail.Rebase:output_type -> tess.v1.TailAck
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_tail_proto_init() }

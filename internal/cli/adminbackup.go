@@ -180,7 +180,7 @@ func describeRestore(found *logtail.Recovered) string {
 	case found.Whole:
 		return restored + ": nothing that anybody was told is lost."
 	case found.Unwitnessed:
-		return restored + ". Every server that answers has been down since it last heard the matchmakers. The grid may have gone further with other stores, " +
+		return restored + ". No origin, cache or relay answers that has run since it last heard the matchmakers. The grid may have gone further with other stores, " +
 			skipped + "\nIf you added stores, restore again with --store HOST:PORT. To keep the ids, restore again with every origin, cache and relay running."
 	case found.From != "":
 		return restored + ". The grid may have gone further, " + skipped

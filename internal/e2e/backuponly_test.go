@@ -55,7 +55,10 @@ func TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans(t *testing
 		return must(strconv.Atoi(strings.TrimPrefix(g.Run("dataset", "upload", "d", "f"), "d@")))
 	}
 	restoreFrom(t, g, "b", "--backup-only")
-	used := upload(0)
+	var used int
+	for i := range 10 { // the clock moves the versions by one a second, which a script would outrun
+		used = upload(i)
+	}
 	g.Run("admin", "ban", "bob")
 	members := named(g, "matchmaker")
 	wipe(t, g, members...)
@@ -64,9 +67,8 @@ func TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans(t *testing
 		t.Errorf("before any server has reported, the banned are %v", banned)
 	}
 	startNodes(t, g, members...)
-	// The clock alone moves the versions by one a second, which a script outruns.
-	if next := upload(1); next < used+1000 {
-		t.Errorf("version %d follows %d, so the restore did not count from that", next, used)
+	if next := upload(-1); next <= used {
+		t.Errorf("version %d follows %d", next, used)
 	}
 }
 

@@ -253,9 +253,8 @@ func TestALoginThatARestoreForgotEndsWhenAnotherAccountTakesItsName(t *testing.T
 	}
 	g.Run("admin", "backup", "b")
 	login("first")
-	members := named(g, "matchmaker")
-	restoreWithNewAdmin(t, g, members)
-	startNodes(t, g, members...)
+	restoreUnheard(t, g)
+	startNodes(t, g, named(g, "store")...)
 	awaitHealthy(g)
 	g.Run("status", "--config", "first")
 	login("second")

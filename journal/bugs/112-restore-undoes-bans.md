@@ -10,8 +10,10 @@
 
 `--backup-only` also takes them from the stores' log, if it can read that, so they hold from the first call.
 
-**What stays open.** If no store's log can be read, a ban comes back only when an upgraded server that knew it reports. The tokens of the restored members are spared, or none might be left.
+If the stores were down at the restore, they could confirm a banned user's request before they had joined again. So the leader now takes each store's list before it claims that store, and refuses users' calls until it has claimed enough.
 
-**Test.** `TestRunningServersBringBackWhatABackupLacks`, `TestOnlyTheLostHistorysOwnDenialsAreRecalled`, `TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans`.
+**What stays open.** If every disk that knew of a task, a ban or a login is lost, only the backup is left. It is the same file whether or not they happened, so no restore can bring them back. With the stores merely down, `--backup-only` also forgets which account had which name ([4530](4530-restore-forgets-logins.md)). The tokens of the restored members are spared, or none might be left.
+
+**Test.** `TestRunningServersBringBackWhatABackupLacks`, `TestOnlyTheLostHistorysOwnDenialsAreRecalled`, `TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans`, `TestARestoredLeaderTakesTheBansOfStoresThatCannotJoinIt`. `TestABanOutlivesTheLossOfEveryDisk` is expected to fail.
 
 **Cost.** Optional fields, and one join by each server after an `unban`. Not measured.

@@ -1,15 +1,15 @@
-# 2187: a second restore can give a dataset version's number to other files
+# 2187: a second restore could give a dataset version's number to other files
 
 **Found by** an independent model tester of the fixes to storage and restore.
 
 **How it showed.** After a restore, a script added 25 versions, a backup was taken, and it added 25 more. That backup was restored 35 s after the first, and the next version had a number that was used.
 
-**Cause.** Since the fix of 2041 a counter below the grid's level goes to it, and the level of versions rises by only one in each second.
+**Cause.** A restore that lacks the stores' log sets the versions to the grid's age in seconds, and a script can add more than one a second.
 
-**Fix.** That fix is undone for versions: the level must also leave room for the backup's age. It stayed open if the backup is from before the burst, which it then cannot show. A faster level was ruled out: versions have 32 bits, which 10 a second would use up in 13 years.
-A restore now goes on from [the stores' copy of the log](../log-tail.md), and numbers simply continue. `--backup-only` reads that copy too, if any store answers, and counts from its highest version.
-The flaw is left only for a second restore that can read no store's copy.
+**Fix.** The leader now enforces the rate that the restore assumes. A version of a dataset or of software waits until it is below that level, so a restore needs no log to pass all that were given. The wait is at most a second, so a wrong clock stops nobody.
 
-**Test.** `queue.TestASecondRestoreSkipsABurstOfVersionsThatItsBackupShows`. `queue.TestASecondRestoreSkipsABurstOfVersionsThatOnlyTheStoresLogShows`. `e2e.TestARestoreForgetsNothing` and `e2e.TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans`.
+Earlier tries each left a case. Room for the backup's age missed a burst after the backup, and let a later restore go back; it is kept only for a history that release 0.7 wrote. Reading the stores' log needs the stores. A faster level would use up the 32 bits in 13 years.
 
-**Cost.** 2041 was open again for versions alone.
+**Test.** `queue.TestNoRestoreGoesBelowAVersionThatHasWaited`, `queue.TestABackupWhoseTimeIsBehindSendsNoVersionBack` and `e2e.TestNoVersionIsGivenTwiceAfterRestoresThatHearNoStore`.
+
+**Cost.** After such a restore, one name gains at most a version for each second that has passed since. Other grids never wait. Two additions to one name are logged in turn.

@@ -8,10 +8,10 @@
 
 **Fix.** It also asks the caches, relays and origins which stores they know, and waits for those. They can only add to the list.
 
-If none of those servers answers, and every store has restarted since it last heard a leader, nothing that can be heard would know of new stores. That looks just like a power cut, so no restore can find them. It then no longer vouches for the state: it says why, and skips numbers. Doing so at every restore was rejected, since it ends running jobs and needs a right clock.
+If none of those servers answers, nothing that can be heard would know of new stores. To an old store, a cut is the same as the death of the matchmakers. The restore then no longer vouches for the state: it says why, and skips numbers. At first it did so only if every store had restarted, which missed the cut. A grid that has no cache, relay or origin at all still goes by that rule.
 
-One form is left, in which the old stores were only cut off, and no other server runs. To each of them that is the same as the death of the matchmakers' machines, which is the ordinary reason for a restore.
+**What stays open.** The same cut may have taken a cache too, and all the servers on the other side may be silent at the restore. Each server that is heard then holds just what it would if the matchmakers had died at the cut, which is the ordinary reason for a restore. So the only cure is to skip numbers at every restore. That ends running jobs and needs a right clock, and the tasks would be forgotten all the same.
 
-**Test.** `TestARestoreWaitsForStoresThatOnlyOtherServersKnow` and `TestARestoreWithNoWitnessOfNewerStores`.
+**Test.** `TestARestoreWaitsForStoresThatOnlyOtherServersKnow` and `TestARestoreWithNoWitnessOfNewerStores`, and `TestARestoreDoesNotVouchOnTheWordOfStoresAlone`. `TestARestoreDoubtsAWitnessThatWasCutOffToo` is expected to fail.
 
-**Cost.** A restore waits up to 3 s for servers that are silent. Every server answers `/v1/stores`. After a full stop, a restore with only the stores running skips numbers, and runs unfinished jobs again.
+**Cost.** A restore waits up to 3 s for servers that are silent. Every server answers `/v1/stores`. A restore that hears only the stores, or only other servers of release 0.7, skips numbers, and runs unfinished jobs again.

@@ -8,8 +8,8 @@
 
 **Fix.** A store of 0.7 that has a log objects to a restore that did not hear it. A new store counts each message at once, except the first ones after a silence.
 
-In a grid of two stores, a drill can still claim one that has lost its disk. It gets no second store, so it confirms nothing, but the live grid then waits until that store is emptied again.
+A drill could still claim a store that had lost its disk, which stopped a live grid of two stores. A restored group now claims none until as many agree as it needs to serve.
 
-**Test.** `TestARestoreThatForgetsGivesWayToAGroupThatHasWorkedSince`.
+**Test.** `TestARestoreThatForgetsGivesWayToAGroupThatHasWorkedSince` and `TestADrillClaimsNoEmptyStoreWhileTheOtherObjects`.
 
 **Cost.** With stores of 0.7, `--backup-only` must be able to reach them.

@@ -29,6 +29,12 @@ func HighestVersion(r pebble.Reader) (uint32, error) {
 	return highest, err
 }
 
+// LastVersion returns the highest version that a name has had, or 0.
+func LastVersion(r pebble.Reader, name string) (uint32, error) {
+	last, err := newest(r, name, func(*Header) bool { return true })
+	return last.GetDataset().GetVersion(), err
+}
+
 // restoreSince returns an entry's File.restore. The version floor names a restore, since each one raises it.
 func restoreSince(r pebble.Reader, entry *api.File) (uint32, error) {
 	if len(entry.GetHash()) > 0 || entry.GetObject() != "" {

@@ -102,6 +102,18 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	if n := req.GetOffset() + uint64(len(l.Files)); !req.GetMore() && req.GetExpectFiles() > 0 && n != req.GetExpectFiles() {
 		return nil, invalid("the dataset would have %d files, and %d are expected: a disk or a data server may be away, or the paths may be wrong", n, req.GetExpectFiles())
 	}
+	if req.GetMore() {
+		return svc.addListing(ctx, req, l)
+	}
+	var added *api.Dataset
+	err = svc.Front.AddVersion(ctx, req.GetName(), catalog.LastVersion, func() (err error) {
+		added, err = svc.addListing(ctx, req, l)
+		return err
+	})
+	return added, err
+}
+
+func (svc *Service) addListing(ctx context.Context, req *api.AddDatasetRequest, l *Listing) (*api.Dataset, error) {
 	svc.rights.RLock()
 	defer svc.rights.RUnlock()
 	if _, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*Listing, error) { return l, inheritReaders(r, callerOf(ctx), req, l) }); err != nil {

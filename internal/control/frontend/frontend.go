@@ -46,6 +46,7 @@ type Server struct {
 	Config
 	admission *admission
 	browsers  userLines
+	versions  userLines // by name, which has one owner
 	copies    copyTurns
 }
 

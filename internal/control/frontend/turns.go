@@ -21,13 +21,17 @@ type userLine struct {
 
 // acquire takes one of shared, in the user's turn.
 func (u *userLines) acquire(ctx context.Context, user string, shared *semaphore.Weighted) error {
-	line := u.count(user, 1)
-	defer u.count(user, -1)
+	return u.inTurn(ctx, user, func() error { return shared.Acquire(ctx, 1) })
+}
+
+func (u *userLines) inTurn(ctx context.Context, name string, do func() error) error {
+	line := u.count(name, 1)
+	defer u.count(name, -1)
 	if err := line.head.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer line.head.Release(1)
-	return shared.Acquire(ctx, 1)
+	return do()
 }
 
 func (u *userLines) count(user string, more int) *userLine {

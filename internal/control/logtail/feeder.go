@@ -116,6 +116,10 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 	if err := f.until(ctx, f.office.mayClaim); err != nil {
 		return err
 	}
+	if err := f.Recall(ctx, standing.Denials); err != nil {
+		return err
+	}
+	standing.Denials = nil
 	stuck.Resume()
 	calls, ctx := errgroup.WithContext(ctx)
 	stream, err := f.appends.Follow(ctx)
@@ -152,7 +156,7 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 // look returns the store's standing, if it has nothing against this leader.
 func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
 	asked := time.Now()
-	standing, err := f.looks.Look(ctx, new(api.TailRequest))
+	standing, err := f.looks.Look(ctx, &api.TailRequest{Denials: f.Machine.Ledger().GetSuccession() != nil})
 	if err != nil {
 		return nil, err
 	} else if standing.Name != f.name {

@@ -166,7 +166,13 @@ func (o *office) awaited(passes func(*store) bool) []string {
 // mayClaim reports whether enough stores have been judged. A claim shuts out other leaders, which one that will never serve should not do.
 func (o *office) mayClaim() bool {
 	approved := func(s *store) bool { return s.approved }
-	return len(o.awaited(approved)) == 0 && !o.inDoubt(approved)
+	return len(o.awaited(approved)) == 0 && !o.inDoubt(approved) && (o.ledger.GetSuccession() == nil || o.consent(approved))
+}
+
+// consent reports whether a restored group could serve with the stores that pass a test. The restore may have heard none of them.
+func (o *office) consent(passes func(*store) bool) bool {
+	consents := func(s *store) bool { return passes(s) || !mayKeep(s) }
+	return o.suffice(consents) && !o.inDoubt(consents)
 }
 
 // inDoubt reports whether the stores that fail a test could include both that have an entry which an old disk lacks.
@@ -189,13 +195,8 @@ func (o *office) claimed(name string, resumes bool) {
 
 // maySucceed reports whether the succession is to be ended. Until then the stores keep the old group's log, for another restore.
 func (o *office) maySucceed() bool {
-	succession := o.ledger.GetSuccession()
-	if succession == nil || succession.Drill || len(o.awaited(func(s *store) bool { return s.fenced })) > 0 {
-		return false
-	}
-	// The restore may have heard none, so those that this group needs anyway have their say first.
-	consents := func(s *store) bool { return s.fenced || !mayKeep(s) }
-	return o.suffice(consents) && !o.inDoubt(consents)
+	succession, fenced := o.ledger.GetSuccession(), func(s *store) bool { return s.fenced }
+	return succession != nil && !succession.Drill && len(o.awaited(fenced)) == 0 && o.consent(fenced)
 }
 
 // inOffice reports whether no other history can still count on the stores. Until then they are sent nothing but claims.

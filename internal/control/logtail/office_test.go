@@ -196,3 +196,17 @@ func TestADamagedCopyIsMendedThoughThreeOthersKeepTheLog(t *testing.T) {
 	o.acked("3", &api.TailAck{Held: 9})
 	o.expectKeepers(t, "012")
 }
+
+// The live leader would be shut out of that store, and has no third.
+func TestADrillClaimsNoEmptyStoreWhileTheOtherObjects(t *testing.T) {
+	o := newOffice(&api.TailPoint{Epoch: 9, Group: 1, Term: 2}, &Ledger{Required: true, Succession: &Succession{MadeMs: 1000}}, true)
+	o.list([]*api.Node{{Name: "empty"}, {Name: "other"}})
+	check(o.judge("empty", &api.TailStanding{NowMs: 5000}, 3, 5000))
+	o.lost("other", o.judge("other", &api.TailStanding{NowMs: 5000, LedMs: 4999}, 3, 5000))
+	if o.mayClaim() {
+		t.Error("it claims the empty store")
+	}
+	if check(o.judge("other", &api.TailStanding{NowMs: 5000, LedMs: 999}, 3, 5000)); !o.mayClaim() {
+		t.Error("it waits though the grid had stopped before the restore")
+	}
+}

@@ -42,6 +42,7 @@ type State struct {
 	Ledger   *Ledger
 	Registry *registry.State
 	Spent    queue.Spent
+	Issued   *api.ListTokensResponse
 }
 
 func (s *State) source() source {
@@ -132,7 +133,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 func (v *survey) vouch(r *Recovered, unheard int) {
 	// Two stores had all that was told, so one may be lost.
 	if unheard+forgetful(v.heard) <= 1 && r.Poison == nil && len(furthest(v.heard)) > 0 && r.Ledger.GetRequired() {
-		r.Unwitnessed = allRestarted(v.heard) && !v.witnessed(r.Registry.GetDirectory())
+		r.Unwitnessed = !v.witnessed(r.Registry.GetDirectory())
 		r.Whole = !r.Unwitnessed
 	}
 }

@@ -30,7 +30,10 @@ const (
 
 const crampedText = "the stores have too little room for the queue to grow: remove outputs with `tess rm`, or add stores"
 
-var errSlow = errors.New("the matchmakers confirm nothing until the stores have a copy, and those are behind")
+var (
+	errSlow    = errors.New("the matchmakers confirm nothing until the stores have a copy, and those are behind")
+	errUnheard = errors.New("the restored matchmakers have yet to hear from the stores who has been shut out since the backup")
+)
 
 // Config names the parts of the matchmaker that a Service uses.
 type Config struct {
@@ -43,6 +46,8 @@ type Config struct {
 	// MayPause reports whether every member knows Command_Pause.
 	MayPause func() bool
 	Rebuild  Rebuild
+	// Recall is registry.Service's.
+	Recall func(context.Context, *api.Directory) error
 }
 
 // A Service sends the log to the stores while Lead runs, and tells what they have.
@@ -170,6 +175,9 @@ func (s *Service) Stalled() error {
 	defer s.mu.Unlock()
 	o := s.office
 	if o == nil || !o.required() || o.stalled() == nil {
+		if l := s.Machine.Ledger(); l.GetRequired() && l.GetSuccession().GetMadeMs() != 0 {
+			return errUnheard
+		}
 		return nil
 	}
 	if committed, err := s.Log.Committed(o.self.Term); err != nil || o.held >= committed {

@@ -38,8 +38,12 @@ func (v *survey) askWitnesses(ctx context.Context, d *api.Directory) {
 }
 
 // witnessed reports whether the other servers of a directory would know of new stores: one has not been down since it heard a leader, or all answer.
+// Stores cannot tell a cut from the matchmakers' death, so their word counts only in a grid that has no other servers.
 func (v *survey) witnessed(d *api.Directory) bool {
 	witnesses := witnessesIn(d)
+	if len(witnesses) == 0 {
+		return !allRestarted(v.heard)
+	}
 	return slices.ContainsFunc(witnesses, func(n *api.Node) bool { return v.witnesses[seatOf(n)].Led }) ||
 		v.hearsay != nil && !slices.ContainsFunc(witnesses, func(n *api.Node) bool {
 			return v.witnesses[seatOf(n)].Directory == nil && n.Role != api.Role_ROLE_SITE_CACHE // which is often out of reach

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/platform/node"
 )
 
 func TestAStoreOnAnOldMachineDoesNotSpeakForItsReplacement(t *testing.T) {
@@ -19,4 +21,12 @@ func TestAStoreOnAnOldMachineDoesNotSpeakForItsReplacement(t *testing.T) {
 	if len(v.silent()) > 0 || v.at["s"] != "moved since" {
 		t.Errorf("it believes the store at %q, and waits for %v", v.at["s"], v.silent())
 	}
+}
+
+// The cache and the old stores were cut off together, and the grid went on with new stores. None of those is heard.
+func TestARestoreDoubtsAWitnessThatWasCutOffToo(t *testing.T) {
+	cache := &api.Node{Name: "cache", Role: api.Role_ROLE_CACHE}
+	d := &api.Directory{Epoch: 1, Nodes: []*api.Node{cache}}
+	v := &survey{hearsay: d, witnesses: map[seat]node.Roll{seatOf(cache): {Directory: d, Led: true}}}
+	bugtest.Shows(t, v.witnessed(d), "3113: it says that nothing is lost", nil)
 }

@@ -88,7 +88,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	_ = os.RemoveAll(told.dir) // what a crash has left only takes room
 	tail := logtail.New(logtail.Config{
 		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue, members.Known),
-		MayPause: func() bool { return members.Known(queue.Mended) }, Rebuild: told.rebuild,
+		MayPause: func() bool { return members.Known(queue.Mended) }, Rebuild: told.rebuild, Recall: members.Recall,
 	})
 	defer tail.Close()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {

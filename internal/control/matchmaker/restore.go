@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -77,7 +78,7 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	cfg := m.config(made, name, address)
 	restorer := registry.Restorer{Machine: m.registry, Dir: made, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
 	if found.Forgotten != nil {
-		restorer.Forgotten = found.Forgotten.Registry.GetDirectory()
+		restorer.Forgotten, restorer.Issued = found.Forgotten.Registry.GetDirectory(), found.Forgotten.Issued
 	}
 	cfg.Machines[registry.Tag] = restorer
 	if _, err = replica.Restore(cfg, state, first...); err != nil {
@@ -108,6 +109,7 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 			lost = f.Spent
 		}
 	}
+	lost.Paced = cmp.Or(found.Forgotten, found).Registry.AllReported(queue.Mended)
 	return queue.EncodeRestored(founded, lost, rand.Uint64)
 }
 
@@ -126,6 +128,9 @@ func (s scratch) replay(state io.Reader, entries iter.Seq2[[]*replica.Entry, err
 	cfg := m.config(string(s), "", "")
 	cfg.Before = before
 	var spent queue.Spent
-	at, err := replica.Replay(cfg, state, entries, out, func(r pebble.Reader) (err error) { spent, err = queue.SpentIn(r); return err })
-	return &logtail.State{File: out.Name(), At: at, Ledger: m.tail.Ledger(), Registry: m.registry.State(), Spent: spent}, errors.Join(err, out.Close(), os.RemoveAll(cfg.Dir))
+	var issued *api.ListTokensResponse
+	at, err := replica.Replay(cfg, state, entries, out,
+		func(r pebble.Reader) (err error) { spent, err = queue.SpentIn(r); return err },
+		func(r pebble.Reader) (err error) { issued, err = registry.IssuedIn(r); return err })
+	return &logtail.State{File: out.Name(), At: at, Ledger: m.tail.Ledger(), Registry: m.registry.State(), Spent: spent, Issued: issued}, errors.Join(err, out.Close(), os.RemoveAll(cfg.Dir))
 }

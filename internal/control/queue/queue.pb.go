@@ -4568,6 +4568,7 @@ type Restored struct {
 	Seeds         *api.Seeds             `protobuf:"bytes,3,opt,name=seeds,proto3" json:"seeds,omitempty"`                           // the next that a task is to get
 	RangeSeeds    *api.Seeds             `protobuf:"bytes,5,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"`
 	Versions      uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"` // the highest of a dataset that the lost history is known to have given
+	Paced         bool                   `protobuf:"varint,6,opt,name=paced,proto3" json:"paced,omitempty"`       // its leaders kept to VersionWait, as those of release 0.7 did not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4635,6 +4636,13 @@ func (x *Restored) GetVersions() uint64 {
 		return x.Versions
 	}
 	return 0
+}
+
+func (x *Restored) GetPaced() bool {
+	if x != nil {
+		return x.Paced
+	}
+	return false
 }
 
 // ArchiveVisits closes the number under which visits are filed, if that is the only one. Otherwise it
@@ -5787,7 +5795,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"namesHolds\x12\x1b\n" +
 	"\tdue_holds\x18o \x03(\x04R\bdueHolds\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\xb8\x01\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\xce\x01\n" +
 	"\bRestored\x12\x1a\n" +
 	"\bthorough\x18\x01 \x01(\bR\bthorough\x12\x1d\n" +
 	"\n" +
@@ -5795,7 +5803,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05seeds\x18\x03 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12/\n" +
 	"\vrange_seeds\x18\x05 \x01(\v2\x0e.tess.v1.SeedsR\n" +
 	"rangeSeeds\x12\x1a\n" +
-	"\bversions\x18\x04 \x01(\x04R\bversions\"\x86\x01\n" +
+	"\bversions\x18\x04 \x01(\x04R\bversions\x12\x14\n" +
+	"\x05paced\x18\x06 \x01(\bR\x05paced\"\x86\x01\n" +
 	"\rArchiveVisits\x12\x12\n" +
 	"\x04week\x18\x01 \x01(\rR\x04week\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

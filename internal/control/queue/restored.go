@@ -31,9 +31,15 @@ const restoreMarginMs = 1000_000
 
 func (j jump) from(counter, perSecond uint64) uint64 { return j.leaving(0, counter, perSecond) }
 
-// fromVersion is for dataset versions, which a script can add faster than their rate. The level must leave room for the backup's age,
+// fromVersion is for the versions of release 0.7, which a script could add faster than their rate. The level must leave room for the backup's age,
 // though a later restore may then go back: that is the lesser harm, beside one number for two versions.
 func (j jump) fromVersion(version uint64) uint64 { return j.leaving(j.backupMs, version, 1) }
+
+// VersionWait is how long a version of a dataset or of software must wait, so that it stays below the level to which a restore would go.
+// It is at most a second, which keeps a name that is ahead, by a wrong clock or an earlier release, from getting further ahead.
+func VersionWait(version uint32, gridAge time.Duration) time.Duration {
+	return min(max(time.Duration(version+1)*time.Second-gridAge-restoreMarginMs*time.Millisecond, 0), time.Second)
+}
 
 // leaving goes to the grid's level if that is more than roomMs ahead of the counter.
 func (j jump) leaving(roomMs, counter, perSecond uint64) uint64 {
@@ -70,7 +76,12 @@ func (s *step) restored(c *Restored) {
 	files, versions := catalog.Used(&s.Txn)
 	catalog.SkipIDs(&s.Txn, jump.from(files, 1_000_000)-files)
 	if c.GetThorough() {
-		catalog.SkipVersions(&s.Txn, uint32(jump.fromVersion(max(versions, c.GetVersions()))-versions))
+		highest := max(versions, c.GetVersions())
+		floor := jump.fromVersion(highest)
+		if c.GetPaced() {
+			floor = jump.from(highest, 1)
+		}
+		catalog.SkipVersions(&s.Txn, uint32(floor-versions))
 		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
 	}
 
@@ -154,6 +165,7 @@ func (s *step) forgetUnused(id uint64) {
 type Spent struct {
 	Seeds, RangeSeeds *api.Seeds // the next; nil if it has given none, or they are unknown
 	Versions          uint64
+	Paced             bool // as in Restored
 }
 
 // SpentIn reads a state.
@@ -170,6 +182,6 @@ func EncodeRestored(founded time.Time, lost Spent, newKey func() uint64) ([]byte
 	// Any seed may have been given under a key that the state knows, even under that of a task which has yet to start.
 	orNew := func(next *api.Seeds) *api.Seeds { return cmp.Or(next, &api.Seeds{Key: newKey()}) }
 	return Encode(&Command{Kind: &Command_Restored{&Restored{
-		Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: orNew(lost.Seeds), RangeSeeds: orNew(lost.RangeSeeds), Versions: lost.Versions,
+		Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: orNew(lost.Seeds), RangeSeeds: orNew(lost.RangeSeeds), Versions: lost.Versions, Paced: lost.Paced,
 	}}})
 }

@@ -10,7 +10,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 // A grid is a year old, and has been restored before or not. Two of its backups, a day apart, are restored in turn.
@@ -137,17 +136,41 @@ func TestABackupWhoseTimeIsBehindSendsNoVersionBack(t *testing.T) {
 	for turn, behind := range []time.Duration{2 * time.Hour, 0} {
 		m := newMember(t)
 		now := m.now
-		restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: now.Add(-365 * 24 * time.Hour).UnixMilli()}}}
+		restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, Paced: true, FoundedMs: now.Add(-365 * 24 * time.Hour).UnixMilli()}}}
 		m.do(restore)
 		m.now = now.Add(-behind)
 		m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
 		m.now = now.Add(time.Duration(1+turn) * time.Minute)
 		m.do(restore)
 		next, err := catalog.VersionFloor(m.db)
-		if m.check(err); turn > 0 {
-			bugtest.Shows(t, next <= last, "2187, 112: a restore without the stores' log sends the versions back", next)
+		if m.check(err); next <= last {
+			t.Errorf("restore %d took the versions from %d to %d", turn, last, next)
 		}
 		last = next
+	}
+}
+
+// Each restore is of a backup that shows no version, and follows at once on as many as a script can add.
+func TestNoRestoreGoesBelowAVersionThatHasWaited(t *testing.T) {
+	now := newMember(t).now
+	founded := now.Add(-time.Hour - 300*time.Millisecond)
+	var given uint32
+	for _, burst := range []int{1, 25, 5000, 1, 0} {
+		m := newMember(t)
+		m.now = now
+		m.do(&Command{Kind: &Command_Restored{&Restored{Thorough: true, Paced: true, FoundedMs: founded.UnixMilli()}}})
+		floor, err := catalog.VersionFloor(m.db)
+		if m.check(err); floor <= given {
+			t.Errorf("version %d was given, and the restore goes on from %d", given, floor)
+		}
+		now = m.now.Add(time.Second) // a restored leader holds calls for longer
+		for given = floor; burst > 0; burst-- {
+			given++
+			now = now.Add(VersionWait(given, now.Sub(founded)))
+		}
+	}
+	if fresh, ahead := VersionWait(900, 0), VersionWait(1<<31, 0); fresh != 0 || ahead != time.Second {
+		t.Errorf("a new grid's version waits for %v, and one that is far ahead for %v", fresh, ahead)
 	}
 }
 

@@ -65,6 +65,15 @@ func versions(r pebble.Reader, name string) (all []*Software, err error) {
 	return all, err
 }
 
+// LastSoftware returns the highest version that a name has had, or 0.
+func LastSoftware(r pebble.Reader, name string) (uint32, error) {
+	all, err := versions(r, name)
+	if len(all) == 0 {
+		return 0, err
+	}
+	return all[0].GetInfo().GetVersion(), err
+}
+
 func remains(s *Software) bool { return !s.GetRemoved() }
 
 func (s *step) addSoftware(c *AddSoftware) (*api.SoftwareInfo, error) {

@@ -75,19 +75,29 @@ func (s *Service) ListTokens(ctx context.Context, _ *api.ListTokensRequest) (*ap
 		return nil, err
 	}
 	resp := &api.ListTokensResponse{}
-	err = s.log.View(func(r pebble.Reader) error {
-		return cmp.Or(
-			record.Each(r, tokenKeys(), tokenKeys().End(), func(_ record.Key, t *api.IssuedToken) (bool, error) {
-				t.State, resp.Tokens = state.judge(t), append(resp.Tokens, t)
-				return true, nil
-			}),
-			record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, p *api.Person) (bool, error) {
-				resp.People = append(resp.People, p)
-				return true, nil
-			}))
+	err = s.log.View(func(r pebble.Reader) (err error) {
+		resp, err = IssuedIn(r)
+		return err
 	})
+	for _, t := range resp.Tokens {
+		t.State = state.judge(t)
+	}
 	slices.SortStableFunc(resp.Tokens, func(a, b *api.IssuedToken) int { return cmp.Compare(a.GetIssuedMs(), b.GetIssuedMs()) })
 	return resp, err
+}
+
+// IssuedIn reads a state's tokens, and the names that logins have.
+func IssuedIn(r pebble.Reader) (*api.ListTokensResponse, error) {
+	all := &api.ListTokensResponse{}
+	return all, cmp.Or(
+		record.Each(r, tokenKeys(), tokenKeys().End(), func(_ record.Key, t *api.IssuedToken) (bool, error) {
+			all.Tokens = append(all.Tokens, t)
+			return true, nil
+		}),
+		record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, p *api.Person) (bool, error) {
+			all.People = append(all.People, p)
+			return true, nil
+		}))
 }
 
 func (s *State) judge(t *api.IssuedToken) string {

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -20,10 +21,26 @@ func (s *State) denialsMAC(d *api.Directory) []byte {
 	return h.Sum(nil)
 }
 
+func (s *State) leftOut(d *api.Directory) bool {
+	return d.GetEpoch() > s.Lost.GetAfterEpoch() && d.GetEpoch() < s.Lost.GetBeforeEpoch() && hmac.Equal(d.GetDenialsMac(), s.denialsMAC(d))
+}
+
+// Recall refuses what a store's directory does, if a restore left that out. A store can help to confirm a request before it has joined again.
+func (s *Service) Recall(ctx context.Context, d *api.Directory) error {
+	if !s.machine.State().leftOut(d) {
+		return nil
+	}
+	_, err := s.change(ctx, func(next *State) error {
+		next.recallDenials(d, s.log.Status().Members)
+		return nil
+	})
+	return err
+}
+
 // recall refuses again what a directory of the lost history refused. It spares the tokens of the restored
 // group's members, without which there might be no matchmaker left.
 func (s *State) recall(lost *api.Directory, members []replica.Member) {
-	if lost.GetEpoch() <= s.Lost.GetAfterEpoch() || lost.GetEpoch() >= s.Lost.GetBeforeEpoch() || !hmac.Equal(lost.GetDenialsMac(), s.denialsMAC(lost)) {
+	if !s.leftOut(lost) {
 		return
 	}
 	s.Lost.AfterEpoch = lost.Epoch
@@ -43,7 +60,10 @@ func (s *State) recallDenials(lost *api.Directory, members []replica.Member) {
 			s.revoke(id)
 		}
 	}
-	s.recallBans(lost.GetBanned())
+	if lost.GetEpoch() > s.Lost.BansEpoch {
+		s.Lost.BansEpoch = lost.GetEpoch()
+		s.recallBans(lost.GetBanned())
+	}
 	for _, name := range lost.GetRobots() {
 		d.Robots = with(d.Robots, name)
 	}

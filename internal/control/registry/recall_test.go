@@ -119,3 +119,11 @@ func TestAReprieveThatWasEndedAfterTheBackupStaysEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatIsBehindLiftsNoBanThatTheStoresLogShowed(t *testing.T) {
+	s, bring := restoredState(t)
+	s.recallDenials(&api.Directory{Epoch: 12, Banned: []string{"bob"}}, nil)
+	if bring(11, 1); len(s.Directory.Banned) == 0 {
+		t.Error("the ban is lifted")
+	}
+}

@@ -276,6 +276,7 @@ type Lost struct {
 	RecalledBans  []string               `protobuf:"bytes,5,rep,name=recalled_bans,json=recalledBans,proto3" json:"recalled_bans,omitempty"` // those that only that history made, sorted
 	Unbanned      []string               `protobuf:"bytes,6,rep,name=unbanned,proto3" json:"unbanned,omitempty"`                             // by an admin since the restore, sorted
 	AdminToken    string                 `protobuf:"bytes,7,opt,name=admin_token,json=adminToken,proto3" json:"admin_token,omitempty"`       // the id of the one that the restore can write
+	BansEpoch     uint64                 `protobuf:"varint,8,opt,name=bans_epoch,json=bansEpoch,proto3" json:"bans_epoch,omitempty"`         // of the directory that recalled_bans are from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +358,13 @@ func (x *Lost) GetAdminToken() string {
 		return x.AdminToken
 	}
 	return ""
+}
+
+func (x *Lost) GetBansEpoch() uint64 {
+	if x != nil {
+		return x.BansEpoch
+	}
+	return 0
 }
 
 // Credential is a command of the Credentials machine. It has one field.
@@ -468,7 +476,7 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8d\x02\n" +
 	"\x04Lost\x12\x1f\n" +
 	"\vafter_epoch\x18\x01 \x01(\x04R\n" +
 	"afterEpoch\x12!\n" +
@@ -479,7 +487,9 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\rrecalled_bans\x18\x05 \x03(\tR\frecalledBans\x12\x1a\n" +
 	"\bunbanned\x18\x06 \x03(\tR\bunbanned\x12\x1f\n" +
 	"\vadmin_token\x18\a \x01(\tR\n" +
-	"adminToken\"\x84\x01\n" +
+	"adminToken\x12\x1d\n" +
+	"\n" +
+	"bans_epoch\x18\b \x01(\x04R\tbansEpoch\"\x84\x01\n" +
 	"\n" +
 	"Credential\x12*\n" +
 	"\x05token\x18\x01 \x01(\v2\x14.tess.v1.IssuedTokenR\x05token\x12%\n" +

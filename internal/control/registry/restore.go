@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 )
 
@@ -16,8 +17,23 @@ import (
 type Restorer struct {
 	*Machine
 	Dir, Name, Address string
-	StoresEpoch        uint64         // of the newest directory that a store has
-	Forgotten          *api.Directory // the last of the history that is left out, if it is known
+	StoresEpoch        uint64                  // of the newest directory that a store has
+	Forgotten          *api.Directory          // the last of the history that is left out, if it is known
+	Issued             *api.ListTokensResponse // by that history
+}
+
+// keepIssued leaves each name with its account, since logins and tokens outlive the history that gave them, and a ban is of an account.
+func (r Restorer) keepIssued(b *pebble.Batch, next *State) error {
+	tx := record.Txn{Batch: b}
+	for _, p := range r.Issued.GetPeople() {
+		tx.Put(personKeys().Text(p.GetName()), p)
+	}
+	for _, t := range r.Issued.GetTokens() {
+		if next.Masters[t.GetKeyId()] != nil { // a later key is gone, and its number may be given again
+			tx.Put(tokenKeys().Text(t.GetClaims().GetName()).Text(t.GetClaims().GetId()), t)
+		}
+	}
+	return tx.Err()
 }
 
 // Apply implements replica.Machine.
@@ -44,7 +60,7 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 		return nil, err
 	}
 	r.publish(next)
-	return nil, b.Set([]byte(stateKey), raw, nil)
+	return nil, errors.Join(r.keepIssued(b, next), b.Set([]byte(stateKey), raw, nil))
 }
 
 // Readmits reports whether claims and req are those of a matchmaker at the address that the state records, so that

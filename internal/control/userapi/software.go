@@ -125,10 +125,14 @@ func (svc *Service) AddSoftware(ctx context.Context, req *api.AddSoftwareRequest
 		return nil, err
 	}
 	info.Owner, tree.Stored.Receipts = caller.GetName(), nil
-	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_AddSoftware{AddSoftware: &queue.AddSoftware{
-		Software: &queue.Software{Info: info, Tree: tree, Key: cmp.Or(req.GetKey(), rand.Text()), Readers: readers(ctx, info.GetPrivate())},
-		Admin:    frontend.IsAdmin(caller),
-	}}})
+	var result queue.Result
+	err := svc.front.AddVersion(ctx, info.GetName(), queue.LastSoftware, func() (err error) {
+		result, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_AddSoftware{AddSoftware: &queue.AddSoftware{
+			Software: &queue.Software{Info: info, Tree: tree, Key: cmp.Or(req.GetKey(), rand.Text()), Readers: readers(ctx, info.GetPrivate())},
+			Admin:    frontend.IsAdmin(caller),
+		}}})
+		return err
+	})
 	return result.Software, err
 }
 

@@ -102,6 +102,9 @@ func (s *Server) Look(ctx context.Context, req *api.TailRequest) (standing *api.
 	err = s.use(ctx, func(d *Disk) error {
 		standing = s.describe(d.Standing())
 		standing.Led, standing.NowMs, standing.Restarted = led, time.Now().UnixMilli(), !s.led.Load()
+		if req.GetDenials() {
+			standing.Denials = s.node.Denials()
+		}
 		return nil
 	})
 	return standing, err

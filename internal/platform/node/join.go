@@ -42,10 +42,7 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	if req.Folder = proto.CloneOf(n.found); req.Folder != nil {
 		req.Folder.Empty, req.Folder.BlankDisk = n.current.Load() == nil, n.blankDisk.Load()
 	}
-	if n.current.Load() != nil {
-		d := n.Directory()
-		req.Denials = &api.Directory{Epoch: d.Epoch, Revoked: d.Revoked, Banned: d.Banned, Robots: d.Robots, KeyIds: d.KeyIds, DenialsMac: d.DenialsMac}
-	}
+	req.Denials = n.Denials()
 	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
 	if n.wantsInvitation(err) {
 		saved, offered := n.tokenClaims()
@@ -70,6 +67,15 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 		return nil // and it keeps its certificate, since the member that answered may have a wrong clock
 	}
 	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
+}
+
+// Denials returns what the node's directory refuses, or nil if it has none.
+func (n *Node) Denials() *api.Directory {
+	if n.current.Load() == nil {
+		return nil
+	}
+	d := n.Directory()
+	return &api.Directory{Epoch: d.Epoch, Revoked: d.Revoked, Banned: d.Banned, Robots: d.Robots, KeyIds: d.KeyIds, DenialsMac: d.DenialsMac}
 }
 
 // tokenClaims returns what the folder's token and the operator's say.

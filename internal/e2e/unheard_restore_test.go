@@ -1,0 +1,110 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/platform/node"
+)
+
+// The stores cannot tell this from a cut, behind which the grid has gone on with new ones.
+func TestARestoreDoesNotVouchOnTheWordOfStoresAlone(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	awaitHealthy(g)
+	g.Run("admin", "backup", "b")
+	wipe(t, g, slices.Concat(named(g, "matchmaker"), named(g, "origin"), named(g, "cache"), named(g, "relay"))...)
+	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "may have gone further with other stores") {
+		t.Errorf("it exits %d: %s", code, said)
+	}
+}
+
+// restoreUnheard goes back to the backup b with every store down, and leaves them so.
+func restoreUnheard(t *testing.T, g *gridtest.Grid) {
+	wipe(t, g, named(g, "matchmaker")...)
+	for _, name := range named(g, "store") {
+		g.Kill(name)
+	}
+	g.Run(restoreInto(g, "b", "--backup-only")...)
+	startNodes(t, g, named(g, "matchmaker")...)
+}
+
+func TestNoVersionIsGivenTwiceAfterRestoresThatHearNoStore(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	last := 0
+	for _, burst := range []int{12, 1} {
+		restoreUnheard(t, g)
+		startNodes(t, g, named(g, "store")...)
+		for range burst {
+			g.Write(g.Work, "f", fmt.Append(nil, last))
+			next := must(strconv.Atoi(strings.TrimPrefix(g.Run("dataset", "upload", "d", "f"), "d@")))
+			if next <= last {
+				t.Fatalf("version %d follows %d", next, last)
+			}
+			last = next
+		}
+	}
+}
+
+func TestNamesStayWithTheirAccountsAfterGoingBackToABackup(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	var claims atomic.Pointer[map[string]any]
+	g.Write(g.Work, "grid.yaml", fmt.Appendf(nil, "%s\nlogin: {issuer: %q, client_id: tess, user_claim: preferred_username, allow_groups: ['*']}\n",
+		g.Run("admin", "layout"), startProvider(t, &claims)))
+	g.Run("admin", "apply", "grid.yaml")
+	login := func(subject, name string) []string {
+		g.Write(g.Work, subject, []byte(g.Run("admin", "config")))
+		claims.Store(&map[string]any{"sub": subject, "preferred_username": name})
+		return []string{"login", "--config", subject}
+	}
+	g.Run("admin", "backup", "b")
+	g.Run(login("first", "carol")...)
+	g.Run(login("abuser", "bob")...)
+	g.Run("admin", "ban", "bob")
+	g.Run("admin", "token", "issue", "user", "dora")
+	goBackTo(t, g, "b")
+	refuses(t, g, "banned bob", login("abuser", "robert")...)
+	refuses(t, g, "is in use", login("second", "carol")...)
+	refuses(t, g, "is in use", login("second", "dora")...)
+	g.Run(login("first", "carol")...)
+}
+
+func TestABanOutlivesTheLossOfEveryDisk(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	g.Run("admin", "ban", "bob")
+	wipe(t, g, named(g, "store")...)
+	restoreUnheard(t, g)
+	banned := must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))).GetBanned()
+	bugtest.Shows(t, len(banned) == 0, "112: with only the backup left, what came after it is forgotten", banned)
+}
+
+// The stores do not know the new address, so only the leader's own calls reach them.
+func TestARestoredLeaderTakesTheBansOfStoresThatCannotJoinIt(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	g.Run("admin", "ban", "bob")
+	for _, name := range named(g, "store") {
+		g.Eventually(name+" knows of it", func() bool { return len(node.SavedDirectory(g.Process(name).Dir).GetBanned()) > 0 })
+		g.Kill(name)
+	}
+	wipe(t, g, named(g, "matchmaker")...)
+	address := must(node.FreeAddresses(1))[0]
+	g.Run("admin", "restore", "b", "--backup-only", "--dir", "restored", "--address", address, "--save", "admin.yaml")
+	restored := g.Command(t.Context(), "matchmaker", "--dir", "restored", "--listen", address)
+	must(0, restored.Start())
+	t.Cleanup(func() { _ = restored.Wait() }) // which says that it was killed
+	startNodes(t, g, named(g, "store")...)
+	g.Eventually("it serves", func() bool { _, _, code := g.Try("status", "--config", "admin.yaml"); return code == 0 })
+	g.Eventually("it has the ban", func() bool { return len(node.SavedDirectory(filepath.Join(g.Work, "restored")).GetBanned()) > 0 })
+}
