@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -16,7 +18,11 @@ import (
 	"example.org/tess/internal/platform/dial"
 )
 
-const unreachable = "unreachable"
+const (
+	unreachable = "unreachable"
+	// standingWait is for a member that answers pings, and nothing else.
+	standingWait = 15 * time.Second
+)
 
 func newQuorumCommand() *cobra.Command {
 	var asJSON *bool
@@ -90,7 +96,9 @@ func surveyMatchmakers(cmd *cobra.Command, c *client.Client) ([]surveyed, error)
 		member := api.NewQuorumClient(web, "https://"+address)
 		found[address] = surveyed{}
 		calls.Go(func() {
-			standing, err := member.Standing(cmd.Context(), new(api.StandingRequest))
+			ctx, cancel := context.WithTimeout(cmd.Context(), standingWait)
+			defer cancel()
+			standing, err := member.Standing(ctx, new(api.StandingRequest))
 			mu.Lock()
 			defer mu.Unlock()
 			if dial.Final(err) {

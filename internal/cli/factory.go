@@ -1,10 +1,9 @@
 package cli
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
+	"example.org/tess/internal/platform/logs"
 	"example.org/tess/internal/site/factory"
 )
 
@@ -42,7 +41,7 @@ When the factory stops, local pilots stop too. Others carry on, and end themselv
 			if err != nil {
 				return usagef("%w", err)
 			}
-			f, err := factory.New(cmd.Context(), cfg, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			f, err := factory.New(cmd.Context(), cfg, logs.New(cmd.ErrOrStderr()))
 			if err != nil {
 				return err
 			}

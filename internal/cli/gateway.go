@@ -1,12 +1,12 @@
 package cli
 
 import (
-	"log/slog"
 	"net"
 
 	"github.com/spf13/cobra"
 
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/logs"
 	"example.org/tess/internal/site/gateway"
 )
 
@@ -30,7 +30,7 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return gateway.Serve(cmd.Context(), listener, invitation, proxy, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			return gateway.Serve(cmd.Context(), listener, invitation, proxy, logs.New(cmd.ErrOrStderr()))
 		},
 	}
 	f := cmd.Flags()

@@ -63,6 +63,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
 	cfg.MayDemote = func() bool { return m.registry.State().AllReported(queue.Nights) }
+	cfg.MayJoin = func(name, address string) bool { return m.registry.State().ListsMatchmaker(name, address) }
 	failed := func(err error) error {
 		if replica.Curable(err) {
 			return n.Restart(ctx, err)
@@ -155,6 +156,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				origins := reach{n.Directory, cutOffFromOrigins, originProbe.count, view.originsReachedBy, disk.unfit, log.HandOver}
 				err := runLoops(ctx, view.panics,
 					tail.Lead,
+					members.DropStrays,
 					users.Lead,
 					stranded.Lead,
 					auditor.lead,

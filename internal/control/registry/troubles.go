@@ -11,6 +11,9 @@ import (
 // Troubles says what only the registry knows to be wrong with the grid.
 func (s *Service) Troubles() (troubles []string) {
 	d := s.machine.State().Directory
+	for _, name := range s.strays() {
+		troubles = append(troubles, fmt.Sprintf("matchmaker %s has been removed, and the others have yet to drop it from their group", name))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Pilots that have no relay are in no other list, and ask for a session every few seconds.

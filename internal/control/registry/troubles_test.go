@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/platform/waittest"
@@ -23,5 +24,19 @@ func TestPilotsWithNoRelayAreATrouble(t *testing.T) {
 	g.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
 	if got := troubles(); len(got) > 0 {
 		t.Errorf("with a relay: %q", got)
+	}
+}
+
+func TestAMemberThatWasRemovedFromTheGridIsATrouble(t *testing.T) {
+	g := nodetest.New(t, nil)
+	must(t, g.Registry.Log(t.Context(), func(s *registry.State) {
+		member := s.Directory.Servers(api.Role_ROLE_MATCHMAKER, "")[0]
+		if !s.ListsMatchmaker(member.Name, member.Address) || s.ListsMatchmaker(member.Name, "elsewhere:1") {
+			t.Error("it does not go by the member's address")
+		}
+		s.Directory.Nodes, s.Removed = nil, []string{member.Name}
+	}))
+	if got := g.Registry.Troubles(); len(got) != 1 {
+		t.Errorf("the troubles are %q", got)
 	}
 }

@@ -90,6 +90,9 @@ type Config struct {
 	// MayDemote reports whether all members know of demotions. Like Seeds, it must neither block nor call the Replica. Nil means that they do.
 	MayDemote func() bool
 
+	// MayJoin reports whether a process may be admitted, or take a member's place. It is called as Seeds is. Nil means that any may.
+	MayJoin func(name, address string) bool
+
 	Logger *slog.Logger // nil discards
 }
 
@@ -100,6 +103,9 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.VerifyEvery == nil {
 		c.VerifyEvery = func() time.Duration { return time.Minute }
+	}
+	if c.MayJoin == nil {
+		c.MayJoin = func(string, string) bool { return true }
 	}
 	if c.MayDemote == nil {
 		c.MayDemote = func() bool { return true }

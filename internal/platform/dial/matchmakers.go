@@ -95,7 +95,10 @@ func (f *failover) RoundTrip(r *http.Request) (*http.Response, error) {
 			f.follow(addresses, l.address, resp)
 			return resp, nil
 		}
-		if r.Context().Err() != nil {
+		if ended := r.Context().Err(); ended != nil {
+			if errors.Is(ended, context.DeadlineExceeded) && time.Since(began) > MatchmakerSilence {
+				f.leave(addresses, l.address)
+			}
 			return nil, err
 		}
 		f.mu.Lock()
@@ -187,6 +190,15 @@ func (f *failover) fail(addresses []string, l *memberConn, err error) {
 	}
 	delete(f.conns, l.address)
 	if f.current == l.address {
+		f.current, _ = f.after(addresses)
+	}
+}
+
+// leave turns from a member that answers pings, and may answer nothing else. If it leads, the next one says so.
+func (f *failover) leave(addresses []string, from string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.current == from {
 		f.current, _ = f.after(addresses)
 	}
 }

@@ -21,6 +21,7 @@ type member struct {
 	handshake time.Duration
 	refuses   bool   // connections
 	silent    bool   // once connected
+	wedged    bool   // it answers only pings
 	status    int    // if not 200
 	leader    string // to which it forwards
 
@@ -40,6 +41,10 @@ func (*member) Close() error  { return nil }
 
 func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 	m.count(&m.calls)
+	if m.wedged {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
 	if body, _ := io.ReadAll(r.Body); m.silent || string(body) != "question" {
 		time.Sleep(MatchmakerSilence)
 		return nil, errors.New("silent")
@@ -71,7 +76,9 @@ func inGroup(t *testing.T, group map[string]*member, test func(call func(n int) 
 			var calls sync.WaitGroup
 			for i := range n {
 				calls.Go(func() {
-					req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, MatchmakerURL, strings.NewReader("question"))
+					ctx, cancel := context.WithTimeout(t.Context(), never)
+					defer cancel()
+					req, _ := http.NewRequestWithContext(ctx, http.MethodPost, MatchmakerURL, strings.NewReader("question"))
 					resp, err := f.RoundTrip(req)
 					errs[i] = err
 					if err == nil {
@@ -147,6 +154,15 @@ func TestACallFailsOnceEveryMemberHasAndTheNextTriesAgain(t *testing.T) {
 		b.refuses = false
 		if _, err := call(1); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAMemberThatAnswersOnlyPingsIsLeft(t *testing.T) {
+	inGroup(t, map[string]*member{"a": {wedged: true}, "b": {}}, func(call func(int) (time.Duration, error)) {
+		_, first := call(5)
+		if _, err := call(1); first == nil || err != nil {
+			t.Errorf("the calls gave %v, and then %v", first, err)
 		}
 	})
 }

@@ -45,6 +45,8 @@ type Config struct {
 
 	// MayDemote reports whether every member, even a silent one, is known to heed a demotion. Release 0.6 does not.
 	MayDemote func() bool
+	// MayJoin reports whether the grid has a matchmaker of that name at that address.
+	MayJoin func(name, address string) bool
 
 	// SkipRecovery makes the member trust its disk. It loses acknowledged commands,
 	// and exists so that the simulation can show that it would notice.

@@ -189,7 +189,7 @@ func (c *Core) admitOne() bool {
 	for _, name := range slices.Sorted(maps.Keys(joins)) {
 		j, old := joins[name], members.byName(name)
 		switch {
-		case j.expires < c.ticks, members.byID(j.id) != nil, !j.empty && slices.Contains(members.Removed, name):
+		case j.expires < c.ticks, members.byID(j.id) != nil, !j.empty && slices.Contains(members.Removed, name), !c.cfg.MayJoin(name, j.address):
 			delete(joins, name)
 		case old == nil:
 			m := &Member{Id: j.id, Name: name, Address: j.address}

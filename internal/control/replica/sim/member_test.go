@@ -99,7 +99,8 @@ func (m *member) start() {
 	l.startedFew = saved.Applied != nil && len(voters) <= 2
 	l.core = core.New(core.Config{
 		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog, MayDemote: func() bool { return !m.mixed },
-		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), SkipRecovery: m.noRecovery,
+		MayJoin: func(string, string) bool { return true },
+		Rand:    rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), SkipRecovery: m.noRecovery,
 	}, saved)
 	var beat func()
 	beat = func() {

@@ -1,0 +1,38 @@
+package logs
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type hungDisk struct {
+	strings.Builder
+	mended chan struct{}
+}
+
+func (d *hungDisk) Write(p []byte) (int, error) {
+	<-d.mended
+	return d.Builder.Write(p)
+}
+
+func TestALogThatHangsIsWaitedForOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &hungDisk{mended: make(chan struct{})}
+		log, began := New(disk), time.Now()
+		for i := range 2000 {
+			log.Info(strings.Repeat("x", 1000), "n", i)
+		}
+		if waited := time.Since(began); waited != patience {
+			t.Errorf("the lines took %v", waited)
+		}
+		close(disk.mended)
+		synctest.Wait()
+		log.Info("mended")
+		got := disk.String()
+		if len(got) > mostHeld+4000 || !strings.Contains(got, "n=900\n") || !strings.Contains(got, "dropped") || !strings.HasSuffix(got, "mended\n") {
+			t.Errorf("the log has %d bytes, and ends in %q", len(got), got[len(got)-200:])
+		}
+	})
+}
