@@ -159,6 +159,14 @@ func (e *Expiry) Describe(task uint64) string {
 	return fmt.Sprintf("it expires in %s, unless a task or dataset needs it; `tess keep %d TIME` puts that off", KeepSpan(e.GetLeftS()), task)
 }
 
+// ExpiryNote says when a new task expires, if it does.
+func (r *SubmitResponse) ExpiryNote() string {
+	if r.GetKeepS() <= 0 {
+		return ""
+	}
+	return (&Expiry{KeepS: r.GetKeepS(), LeftS: r.GetKeepS()}).Describe(r.GetTask())
+}
+
 // KeepSpan words a time until an expiry. Minutes are spelt out, so that nobody takes them for months.
 func KeepSpan(seconds float64) string {
 	switch span := Duration(seconds); {

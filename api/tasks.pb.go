@@ -3773,7 +3773,9 @@ type Visit struct {
 	Id            *AttemptID             `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Pilot         string                 `protobuf:"bytes,3,opt,name=pilot,proto3" json:"pilot,omitempty"`
 	StartedMs     int64                  `protobuf:"varint,4,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
-	EndedMs       int64                  `protobuf:"varint,5,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"` // 0 while it runs
+	EndedMs       int64                  `protobuf:"varint,5,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`         // 0 while it runs
+	Unheard       bool                   `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`                        // it was given up at ended_ms and its pilot has not spoken of it since, so it may have run on
+	GivenUpMs     int64                  `protobuf:"varint,7,opt,name=given_up_ms,json=givenUpMs,proto3" json:"given_up_ms,omitempty"` // if its pilot fell silent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3839,6 +3841,20 @@ func (x *Visit) GetStartedMs() int64 {
 func (x *Visit) GetEndedMs() int64 {
 	if x != nil {
 		return x.EndedMs
+	}
+	return 0
+}
+
+func (x *Visit) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
+func (x *Visit) GetGivenUpMs() int64 {
+	if x != nil {
+		return x.GivenUpMs
 	}
 	return 0
 }
@@ -5816,14 +5832,16 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\"V\n" +
 	"\x0eVisitsResponse\x12&\n" +
 	"\x06visits\x18\x01 \x03(\v2\x0e.tess.v1.VisitR\x06visits\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\x8f\x01\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xc9\x01\n" +
 	"\x05Visit\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\"\n" +
 	"\x02id\x18\x02 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x14\n" +
 	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
-	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x99\x05\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\x12\x18\n" +
+	"\aunheard\x18\x06 \x01(\bR\aunheard\x12\x1e\n" +
+	"\vgiven_up_ms\x18\a \x01(\x03R\tgivenUpMs\"\x99\x05\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +

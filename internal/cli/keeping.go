@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -72,8 +73,9 @@ func noteKeeping(cmd *cobra.Command, task *api.SubmitResponse) {
 	if to := task.GetDeliversTo(); to != "" {
 		note(cmd, "note: its outputs go to %s", to)
 	}
-	if keep := task.GetKeepS(); keep > 0 {
-		note(cmd, "note: %s", (&api.Expiry{KeepS: keep, LeftS: keep}).Describe(task.GetTask()))
+	if expiry := task.ExpiryNote(); expiry != "" {
+		note(cmd, "note: %s", expiry)
+		task.Warnings = slices.DeleteFunc(task.Warnings, func(warning string) bool { return warning == expiry })
 	}
 }
 

@@ -129,8 +129,12 @@ func (o *usageOptions) printVisits(cmd *cobra.Command, c *client.Client) error {
 	}
 	out := newTable(cmd.OutOrStdout(), "USER", "JOB", "ATTEMPT", "PILOT", "FROM (UTC)", "TO (UTC)")
 	for _, v := range resp.GetVisits() {
+		to := cmp.Or(moment(v.GetEndedMs()).String(), "running")
+		if v.GetUnheard() {
+			to += " or later: its pilot fell silent"
+		}
 		out.row(v.GetUser(), fmt.Sprintf("%d.%d", v.GetId().GetTask(), v.GetId().GetJob()), v.GetId().GetAttempt(), v.GetPilot(),
-			moment(v.GetStartedMs()).String(), cmp.Or(moment(v.GetEndedMs()).String(), "running"))
+			moment(v.GetStartedMs()).String(), to)
 	}
 	return out.flush()
 }

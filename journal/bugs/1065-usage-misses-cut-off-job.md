@@ -8,8 +8,8 @@
 
 **Fix.** When a pilot mentions an attempt that has ended, the leader logs that. If the attempt was given up or stopped, a second visit is filed, up to the end of its run, and the answer keeps the longer one.
 
-**What stays open.** Nothing is known of a pilot that never returns, or of a task that was removed meanwhile. The extra time is not added to the user's lost hours.
+A pilot may never return, so the first visit now says that it was given up. It is listed, as of unknown end, for the eight hours that a pilot may stay cut off, unless a second visit has settled it. The extra time is not added to the user's lost hours.
 
-**Test.** `TestAVisitLastsWhileACutOffPilotHasTheAttempt`.
+**Test.** `TestAVisitLastsWhileACutOffPilotHasTheAttempt` and `TestAVisitLastsWhileItsPilotIsUnheard`.
 
 **Cost.** A gated operation in the log, about one for each attempt that is stopped. Not measured.

@@ -1,11 +1,13 @@
-# A client of 0.6 is not told that its task will expire
+# A client of 0.6 was not told that its task would expire
 
-**Found by** an independent model tester of the operators' tools. **Open.**
+**Found by** an independent model tester of the operators' tools.
 
-**How it shows.** With `keep_outputs` set, `submit` of 0.6.0 says nothing of an expiry, and the outputs are later deleted.
+**How it showed.** With `keep_outputs` set, `submit` of 0.6.0 said nothing of an expiry, and the outputs were later deleted.
 
-**Cause.** The answer gives the time in a field that 0.6 does not know.
+**Cause.** The answer gave the time only in a field that 0.6 does not know.
 
-**Why it is open.** No fix was tried. The grid cannot tell a client's release, so a warning would be said twice by all later ones.
+**Fix.** It is also among the answer's warnings, which every release prints. This release's `tess` says it once.
 
-**Test.** The script of this number in `known-issues/` is expected to fail.
+**Test.** `TestAnExpiryIsAmongTheWarningsThatAClientOf06Shows`.
+
+**Cost.** A client of 0.7.0 says it twice.

@@ -67,12 +67,12 @@ func (w *visitWriter) add(key, value []byte) error {
 	if err := proto.Unmarshal(value, &v); err != nil {
 		return err
 	}
-	w.archive.FromMs, w.archive.ToMs = min(w.archive.GetFromMs(), v.GetStartedMs()), max(w.archive.GetToMs(), v.GetEndedMs())
+	w.archive.FromMs, w.archive.ToMs = min(w.archive.GetFromMs(), v.GetStartedMs()), max(w.archive.GetToMs(), queue.LastConcern(&v))
 	w.row = protowire.AppendBytes(protowire.AppendBytes(w.row[:0], key), value)
 	return w.draft.write(member(key), w.row)
 }
 
-// Visits lists up to limit ended attempts that were on a host at some time in the request's period, as far as r knows.
+// Visits lists up to limit ended attempts that concern the request's host and period, as far as r knows.
 func (a *Archive) Visits(ctx context.Context, r pebble.Reader, req *api.VisitsRequest, limit int) (visits []*api.Visit, err error) {
 	archives, err := queue.VisitArchives(r, req.GetFromMs(), req.GetToMs())
 	if err != nil {
@@ -113,7 +113,7 @@ func (a *Archive) readVisits(ctx context.Context, stored *api.Stored, req *api.V
 			continue
 		}
 		v := &api.Visit{}
-		if err = proto.Unmarshal(value, v); v.GetStartedMs() <= req.GetToMs() && req.GetFromMs() <= v.GetEndedMs() {
+		if err = proto.Unmarshal(value, v); queue.Concerns(v, req) {
 			visits = append(visits, v)
 		}
 	}

@@ -98,7 +98,11 @@ func (svc *Service) hearOpen(ctx context.Context) {
 
 // aside does work in a goroutine, and then what that returns in the planner's.
 func (p *planner) aside(work func() (then func())) {
-	p.helpers.Go(func() { p.post(work()) })
+	p.helpers.Go(func() {
+		if err := crash.Catch(p.ctx, func() error { p.post(work()); return nil }); err != nil {
+			p.post(func() { panic(err) }) // the planner would wait for that work for ever, so it starts again
+		}
+	})
 }
 
 func (p *planner) post(then func()) {

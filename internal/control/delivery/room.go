@@ -69,17 +69,23 @@ func (svc *Service) keepRoom(ctx context.Context) {
 func (svc *Service) expire(ctx context.Context) error {
 	const atOnce = 64
 	var due []uint64
+	var toRetry map[uint64]bool
 	err := svc.Front.Log.View(func(r pebble.Reader) (err error) {
-		due, _, err = queue.DueExpiries(r, atOnce)
+		if due, _, err = queue.DueExpiries(r, atOnce); err == nil && len(due) > 0 {
+			toRetry, err = queue.SourcesOfFailures(r, slices.Min(due))
+		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
 	for _, task := range due {
-		err = errors.Join(err, svc.expireTask(ctx, task))
+		err = errors.Join(err, svc.expireTask(ctx, task, toRetry[task]))
 	}
 	return err
 }
 
-func (svc *Service) expireTask(ctx context.Context, task uint64) error {
+func (svc *Service) expireTask(ctx context.Context, task uint64, toRetry bool) error {
 	ctx, err := svc.Front.Log.Pin(ctx) // the lock is this leader's alone
 	if err != nil {
 		return err
@@ -94,7 +100,7 @@ func (svc *Service) expireTask(ctx context.Context, task uint64) error {
 		return needed, err
 	})
 	if err == nil {
-		_, err = svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Expire{Expire: &queue.Expire{Task: task, Needed: needed}}})
+		_, err = svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Expire{Expire: &queue.Expire{Task: task, Needed: needed || toRetry}}})
 	}
 	return err
 }

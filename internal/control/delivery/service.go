@@ -250,6 +250,9 @@ func (svc *Service) Announce(resp *api.SubmitResponse) *api.SubmitResponse {
 		}
 		return err
 	})
+	if note := resp.ExpiryNote(); note != "" { // a client of release 0.6 shows nothing else
+		resp.Warnings = append(slices.Clip(resp.GetWarnings()), note)
+	}
 	return resp
 }
 

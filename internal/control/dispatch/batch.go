@@ -155,6 +155,7 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 		if r.Known(queue.Nights) {
 			op.Cause = a.cause
 		}
+		op.Unheard = a.cause == api.Cause_CAUSE_LOST && r.Known(queue.Mended)
 		if report.GetUsage().GetSaves() > 0 {
 			past := r.past(a)
 			op.Regained = past != nil && past.Regained(report.GetUsage())

@@ -29,6 +29,7 @@ type overview struct {
 	members *registry.Service
 	tail    *logtail.Service
 	logged  machines
+	disk    func() (free, wanted int64, err error)
 	panics  *crash.Record
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
 	live func(context.Context) (*api.GridState, error)
@@ -105,6 +106,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	found := o.gather(ctx, state.Nodes, r)
 	found.stranded = o.stranded(ctx, state.Nodes)
 	found.troubles = o.members.Troubles()
+	found.troubles = append(found.troubles, lackOfRoom(o.disk)...)
 	if err := o.panics.Recent(); err != nil {
 		found.troubles = append(found.troubles, "some of the leader's work keeps starting again, and its log has the details: "+err.Error())
 	}

@@ -2,9 +2,11 @@ package matchmaker
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/syntax/units"
 )
 
 // A room hands the lead over when this member is too low on disk to take new work, and another is not.
@@ -44,4 +46,15 @@ func (r room) reportedUnfit(orLate bool) (names []string) {
 		}
 	}
 	return names
+}
+
+// lackOfRoom says so if the leader refuses new work for its disk's sake.
+func lackOfRoom(disk func() (free, wanted int64, err error)) []string {
+	switch free, wanted, err := disk(); {
+	case err != nil:
+		return []string{fmt.Sprintf("the leading matchmaker takes no new work, since it cannot measure its disk: %v", err)}
+	case free < wanted:
+		return []string{fmt.Sprintf("the leading matchmaker takes no new work, since its disk has %s free, and needs %s", units.Size(free).Human(), units.Size(wanted).Human())}
+	}
+	return nil
 }

@@ -32,3 +32,11 @@ func TestALeaderThatIsLowOnDiskYieldsToOneWithRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatRefusesWorkForRoomFailsTheCheck(t *testing.T) {
+	for free, want := range map[int64]int{99: 1, 100: 0} {
+		if got := lackOfRoom(func() (int64, int64, error) { return free, 100, nil }); len(got) != want {
+			t.Errorf("with %d bytes of 100 the troubles are %q", free, got)
+		}
+	}
+}

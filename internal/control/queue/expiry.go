@@ -37,6 +37,29 @@ func DueExpiries(r pebble.Reader, limit int) (tasks []uint64, running bool, err 
 	return tasks, running, err
 }
 
+// SourcesOfFailures returns the tasks whose outputs a retry of some task above an id would read, unless that was cancelled.
+// One that has not ended counts too, since it may fail before the caller acts.
+func SourcesOfFailures(r pebble.Reader, above uint64) (map[uint64]bool, error) {
+	sources, statuses := map[uint64]bool{}, NewStatuses(r)
+	return sources, List(r, "", 0, func(id uint64, p *Progress) (bool, error) {
+		if id <= above || p.GetFailed()+p.unended() == 0 || p.GetRetryOf() != 0 {
+			return id > above, nil
+		}
+		s, err := statuses.Of(id, p)
+		if err != nil || s.GetState() == Done || s.GetState() == Cancelled {
+			return true, err
+		}
+		v, err := Read(r, id)
+		if err != nil {
+			return false, err
+		}
+		for _, source := range v.Info.GetSources() {
+			sources[source] = true
+		}
+		return true, nil
+	})
+}
+
 // addExpiry completes the status of a task, given its progress.
 func (all *Statuses) addExpiry(s *api.TaskStatus, p *Progress) error {
 	if p.GetKeepMs() == 0 {

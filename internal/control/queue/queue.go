@@ -80,6 +80,7 @@ type step struct {
 	record.Txn
 	now     int64 // Unix milliseconds; only ever shown, since timers run on the age
 	age     int64
+	format  uint32 // of the records, once the command has been applied
 	touched []*task
 	spent   []*spender
 	decoded []jobOf
@@ -97,7 +98,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.feed.applying = true
-	s := &step{Queue: q, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), age: q.counters.GetAge()}
+	s := &step{Queue: q, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), age: q.counters.GetAge(), format: max(q.counters.GetVersion(), c.GetVersion())}
 	var result Result
 	switch kind := c.GetKind().(type) {
 	case *Command_Batch:

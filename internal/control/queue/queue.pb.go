@@ -1079,7 +1079,7 @@ func (x *Prolong) GetKeepMs() int64 {
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
-	Needed        bool                   `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"` // by a dataset. The queue knows of other needs itself.
+	Needed        bool                   `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"` // by a dataset, or for a retry. The queue knows of other needs itself.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1247,7 @@ type Op struct {
 	Adopt         *Adopt                 `protobuf:"bytes,47,opt,name=adopt,proto3" json:"adopt,omitempty"`
 	Regained      bool                   `protobuf:"varint,60,opt,name=regained,proto3" json:"regained,omitempty"`              // with report: the attempt saved more than the one before it, though less than was once saved and lost
 	Cause         api.Cause              `protobuf:"varint,70,opt,name=cause,proto3,enum=tess.v1.Cause" json:"cause,omitempty"` // with report, whose own is ignored: a leader of release 0.6 passes that on unread
+	Unheard       bool                   `protobuf:"varint,71,opt,name=unheard,proto3" json:"unheard,omitempty"`                // with a lost report. It only raises the format, to one in which visits say that they were given up
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1350,13 @@ func (x *Op) GetCause() api.Cause {
 		return x.Cause
 	}
 	return api.Cause(0)
+}
+
+func (x *Op) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 // AddStock lets a region's relays hand out some jobs. Those go on waiting, and the leader may bind them as before.
@@ -5456,7 +5464,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
 	"\vkeep_untold\x18\x03 \x01(\bR\n" +
-	"keepUntold\"\x8f\x03\n" +
+	"keepUntold\"\xa9\x03\n" +
 	"\x02Op\x12&\n" +
 	"\x04bind\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x04bind\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12&\n" +
@@ -5467,7 +5475,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04stay\x18\x1e \x01(\v2\x13.tess.queue.v1.StayR\x04stay\x12*\n" +
 	"\x05adopt\x18/ \x01(\v2\x14.tess.queue.v1.AdoptR\x05adopt\x12\x1a\n" +
 	"\bregained\x18< \x01(\bR\bregained\x12$\n" +
-	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"N\n" +
+	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\x12\x18\n" +
+	"\aunheard\x18G \x01(\bR\aunheard\"N\n" +
 	"\bAddStock\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12*\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x14.tess.v1.StockedJobsR\x05tasks\"9\n" +

@@ -41,9 +41,9 @@ func (s *step) stay(c *Stay) {
 		end = a.GetStartedMs() + int64(ran)
 	}
 	givenUp := a.GetOutcome() == api.Outcome_OUTCOME_LOST || a.GetOutcome() == api.Outcome_OUTCOME_STOPPED
-	if givenUp && end > a.GetEndedMs()+stopMs && s.Get(infoKey(id.GetTask()), info) {
-		a.EndedMs = end
-		s.fileVisit(info.GetUser(), a)
+	if v := s.visit("", a); (v.Unheard || givenUp && end > v.EndedMs+stopMs) && s.Get(infoKey(id.GetTask()), info) {
+		v.User, v.EndedMs, v.Unheard = info.GetUser(), max(end, v.EndedMs), false
+		s.fileVisit(a, v)
 	}
 }
 

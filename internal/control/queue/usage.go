@@ -104,7 +104,7 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 		spent.CpuS = run.credible(a.GetUsage().GetCpuS())
 	}
 	s.book(t, a, spent)
-	s.fileVisit(t.User, a)
+	s.fileVisit(a, s.visit(t.User, a))
 }
 
 func (s *step) book(t *task, a *api.Attempt, spent *Account) {

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	week = 7 * 24 * time.Hour
 	// visitWeeks is how many weeks' visits are kept. Time is the queue's age, so a clock that jumps costs none.
 	visitWeeks = 54
+	// longestUnheard is how long a pilot that is cut off may go on computing.
+	longestUnheard = 8 * time.Hour
 )
 
 func visitArchiveKeys() record.Key { return record.Key("qv") } // + number: VisitArchive
@@ -37,7 +40,16 @@ func (s *step) week() uint32 {
 	return week
 }
 
-func (s *step) fileVisit(user string, a *api.Attempt) {
+// visit describes an attempt that has ended.
+func (s *step) visit(user string, a *api.Attempt) *api.Visit {
+	v := visit(user, a)
+	if s.format >= formatPast07 && a.GetCause() == api.Cause_CAUSE_LOST {
+		v.Unheard, v.GivenUpMs = true, a.GetEndedMs()
+	}
+	return v
+}
+
+func (s *step) fileVisit(a *api.Attempt, v *api.Visit) {
 	id := a.GetId()
 	key := visitsKey(s.week(), a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
 	if id.GetPiece() > 0 {
@@ -46,11 +58,40 @@ func (s *step) fileVisit(user string, a *api.Attempt) {
 	if id.GetHandout() != 0 {
 		key = key.U64(id.GetHandout())
 	}
-	s.Put(key, visit(user, a))
+	s.Put(key, v)
 }
 
 func visit(user string, a *api.Attempt) *api.Visit {
 	return &api.Visit{User: user, Id: a.GetId(), Pilot: a.GetPilot(), StartedMs: a.GetStartedMs(), EndedMs: a.GetEndedMs()}
+}
+
+// LastConcern is the latest time about which a visit has anything to say.
+func LastConcern(v *api.Visit) int64 {
+	if v.GetGivenUpMs() == 0 {
+		return v.GetEndedMs()
+	}
+	return max(v.GetEndedMs(), v.GetGivenUpMs()+longestUnheard.Milliseconds())
+}
+
+// Concerns reports whether SumUpVisits needs an ended visit for a request's period.
+func Concerns(v *api.Visit, req *api.VisitsRequest) bool {
+	return v.GetStartedMs() <= req.GetToMs() && req.GetFromMs() <= LastConcern(v)
+}
+
+// SumUpVisits orders the visits that concern a period, and keeps the last word on each attempt that ran then, or may have.
+func SumUpVisits(visits []*api.Visit, fromMs int64) []*api.Visit {
+	order := func(a, b *api.Visit) int {
+		return cmp.Or(cmp.Compare(a.GetStartedMs(), b.GetStartedMs()), cmp.Compare(api.AttemptObject(a.GetId()), api.AttemptObject(b.GetId())))
+	}
+	knownEnd := func(v *api.Visit) int64 {
+		if v.GetUnheard() {
+			return 1 // after that of one that runs
+		}
+		return v.GetEndedMs()
+	}
+	slices.SortFunc(visits, func(a, b *api.Visit) int { return cmp.Or(order(a, b), cmp.Compare(knownEnd(b), knownEnd(a))) })
+	visits = slices.CompactFunc(visits, func(a, b *api.Visit) bool { return order(a, b) == 0 })
+	return slices.DeleteFunc(visits, func(v *api.Visit) bool { return !v.GetUnheard() && v.GetEndedMs() != 0 && v.GetEndedMs() < fromMs })
 }
 
 // VisitObjects is the prefix of the objects that leaders have stored as the archive with that number. At most one is logged.
@@ -132,14 +173,14 @@ func VisitArchives(r pebble.Reader, fromMs, toMs int64) (archives []*api.Stored,
 	return archives, err
 }
 
-// Visits lists up to limit ended attempts, not yet archived, that were on a host at some time from fromMs to toMs.
+// Visits lists up to limit ended attempts, not yet archived, that concern a host and a period.
 func Visits(r pebble.Reader, req *api.VisitsRequest, limit int) (visits []*api.Visit, err error) {
 	var c Counters
 	_, err = record.Get(r, countersKey(), &c)
 	for i := 0; i < len(c.GetWeeks()) && len(visits) < limit && err == nil; i++ {
 		host := visitsKey(c.GetWeeks()[i], req.GetSite(), req.GetHost())
-		err = record.Each(r, host.U64(uint64(max(req.GetFromMs(), 0))), host.End(), func(_ record.Key, v *api.Visit) (bool, error) {
-			if v.GetStartedMs() <= req.GetToMs() && req.GetFromMs() <= v.GetEndedMs() {
+		err = record.Each(r, host.U64(uint64(max(req.GetFromMs(), longestUnheard.Milliseconds())-longestUnheard.Milliseconds())), host.End(), func(_ record.Key, v *api.Visit) (bool, error) {
+			if Concerns(v, req) {
 				visits = append(visits, v)
 			}
 			return len(visits) < limit, nil

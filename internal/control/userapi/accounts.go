@@ -3,8 +3,8 @@ package userapi
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,7 +21,7 @@ func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.Usag
 	if !known {
 		return nil, invalid("usage is kept by site, user or group, not by %.40q", req.GetBy())
 	}
-	to := cmp.Or(req.GetToMs(), time.Now().UnixMilli())
+	to := cmp.Or(req.GetToMs(), svc.Log.Now().UnixMilli())
 	if to < req.GetFromMs() {
 		return nil, invalid("the period ends before it begins")
 	}
@@ -34,7 +34,7 @@ func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.Usag
 // Visits implements api.AccountsHandler.
 func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.VisitsResponse, error) {
 	caller := auth.Caller(ctx)
-	req.Site, req.ToMs = cmp.Or(req.GetSite(), caller.GetSite()), cmp.Or(req.GetToMs(), time.Now().UnixMilli())
+	req.Site, req.ToMs = cmp.Or(req.GetSite(), caller.GetSite()), cmp.Or(req.GetToMs(), math.MaxInt64)
 	if !frontend.IsAdmin(caller) && (caller.GetRole() != api.Role_ROLE_SITE || req.GetSite() != caller.GetSite() || caller.GetOnlyUser() != "") {
 		return nil, record.Refuse(record.ErrDenied, "only an admin, or a site for its own hosts, may see whose jobs ran on a host")
 	}
@@ -45,13 +45,7 @@ func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.Vi
 	live := svc.Queue.LiveVisits(req)
 	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.VisitsResponse, error) {
 		ended, err := svc.Archive.Visits(ctx, r, req, frontend.LargestPage)
-		visits := slices.Concat(ended, live)
-		order := func(a, b *api.Visit) int {
-			return cmp.Or(cmp.Compare(a.GetStartedMs(), b.GetStartedMs()), cmp.Compare(api.AttemptObject(a.GetId()), api.AttemptObject(b.GetId())))
-		}
-		// Of an attempt's visits the one that ends last is kept.
-		slices.SortFunc(visits, func(a, b *api.Visit) int { return cmp.Or(order(a, b), cmp.Compare(b.GetEndedMs(), a.GetEndedMs())) })
-		visits = slices.CompactFunc(visits, func(a, b *api.Visit) bool { return order(a, b) == 0 })
+		visits := queue.SumUpVisits(slices.Concat(ended, live), req.GetFromMs())
 		return &api.VisitsResponse{Visits: visits, Truncated: len(ended) == frontend.LargestPage}, err
 	})
 }

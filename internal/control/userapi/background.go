@@ -174,7 +174,7 @@ func (svc *Service) grow(ctx context.Context, task uint64) error {
 	var group errgroup.Group
 	group.SetLimit(4)
 	for _, j := range mergeNodes {
-		group.Go(func() (err error) {
+		group.Go(crash.Caught(ctx, func() (err error) {
 			u := &queue.Unblock{Task: task, Job: j.job, Failure: j.failure}
 			if j.failure == "" {
 				u.Files, err = svc.fetchParts(ctx, j.parts, j.name)
@@ -189,7 +189,7 @@ func (svc *Service) grow(ctx context.Context, task uint64) error {
 			}
 			_, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Unblock{Unblock: u}})
 			return err
-		})
+		}))
 	}
 	return group.Wait()
 }

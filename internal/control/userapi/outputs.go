@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/syntax/glob"
 )
 
@@ -68,7 +69,7 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 	group.SetLimit(storeCalls)
 	budget := frontend.NewMatchBudget()
 	for _, o := range outputs {
-		group.Go(func() error {
+		group.Go(crash.Caught(ctx, func() error {
 			manifest, err := svc.stores.Manifest(ctx, svc.front.ReadCapability(o.stored.GetObject()), o.stored)
 			if errors.Is(err, storeclient.ErrGone) {
 				return record.Refuse(record.ErrTooEarly, "the outputs of job %s are gone", o.name)
@@ -93,7 +94,7 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 				return invalid("job %s has no output %q: it has %s", o.name, wanted, strings.Join(names[:min(len(names), 10)], ", "))
 			}
 			return nil
-		})
+		}))
 	}
 	return group.Wait()
 }

@@ -74,7 +74,7 @@ func addPieces(v *queue.View, job *api.Job) error {
 func (svc *Service) grantSaves(ctx context.Context, page *api.JobsResponse) {
 	page.SaveCapabilities = map[uint64]string{}
 	for task := range page.GetCapabilities() {
-		claims := &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadsSaves: task, ExpiresMs: time.Now().Add(24 * time.Hour).UnixMilli()}
+		claims := &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadsSaves: task, ExpiresMs: svc.Log.Now().Add(24 * time.Hour).UnixMilli()}
 		page.SaveCapabilities[task] = svc.front.KeysFor(ctx).Sign(auth.Data, claims)
 	}
 	regions := []string{""}

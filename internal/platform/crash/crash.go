@@ -73,3 +73,8 @@ func Loop(ctx context.Context, loop func(context.Context)) {
 		}
 	}
 }
+
+// Caught returns work as Catch would run it, for a goroutine of its own.
+func Caught(ctx context.Context, work func() error) func() error {
+	return func() error { return Catch(ctx, work) }
+}
