@@ -3,8 +3,8 @@ package userapi
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,13 +15,18 @@ import (
 	"example.org/tess/internal/platform/auth"
 )
 
+// endOf gives a period with no end one that is past every record. Those have the group's time, which an earlier leader may have had a little ahead.
+func (svc *Service) endOf(toMs int64) int64 {
+	return cmp.Or(toMs, svc.Log.Now().Add(time.Minute).UnixMilli())
+}
+
 // Usage implements api.AccountsHandler.
 func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.UsageResponse, error) {
 	by, known := map[string]queue.By{"site": queue.BySite, "user": queue.ByUser, "group": queue.ByGroup}[req.GetBy()]
 	if !known {
 		return nil, invalid("usage is kept by site, user or group, not by %.40q", req.GetBy())
 	}
-	to := cmp.Or(req.GetToMs(), svc.Log.Now().UnixMilli())
+	to := svc.endOf(req.GetToMs())
 	if to < req.GetFromMs() {
 		return nil, invalid("the period ends before it begins")
 	}
@@ -34,7 +39,7 @@ func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.Usag
 // Visits implements api.AccountsHandler.
 func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.VisitsResponse, error) {
 	caller := auth.Caller(ctx)
-	req.Site, req.ToMs = cmp.Or(req.GetSite(), caller.GetSite()), cmp.Or(req.GetToMs(), math.MaxInt64)
+	req.Site, req.ToMs = cmp.Or(req.GetSite(), caller.GetSite()), svc.endOf(req.GetToMs())
 	if !frontend.IsAdmin(caller) && (caller.GetRole() != api.Role_ROLE_SITE || req.GetSite() != caller.GetSite() || caller.GetOnlyUser() != "") {
 		return nil, record.Refuse(record.ErrDenied, "only an admin, or a site for its own hosts, may see whose jobs ran on a host")
 	}

@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/folder"
+	"example.org/tess/internal/platform/logs"
 )
 
 // Options are the flags that all servers share.
@@ -85,7 +86,7 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 		Metrics: prometheus.NewRegistry(), Keys: auth.NewKeyring(nil), Mux: http.NewServeMux(),
 	}
 	if n.Log == nil {
-		n.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+		n.Log = logs.New(os.Stderr)
 	}
 	defer func() {
 		if err != nil {
