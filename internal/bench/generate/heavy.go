@@ -40,6 +40,7 @@ type mix struct {
 	deliver float64 // the share of the written bytes that must reach the centre
 	// rough adds limits on caches and sites, uneven machines and files, a long tail of jobs, crashes, GPUs and faults.
 	rough bool
+	harsh bool // see harden
 }
 
 func mixes() map[string]mix {
@@ -47,6 +48,7 @@ func mixes() map[string]mix {
 		"columns":     {whole: 0.05, cold: 3 * petabyte},
 		"skims":       {whole: 0.25, cold: 1 * petabyte, written: 0.1, skims: 0.35, deliver: 0.7},
 		"heavy-night": {whole: 0.25, cold: 4 * petabyte, written: 0.02, skims: 0.1, deliver: 1, rough: true},
+		"harsh-night": {whole: 0.25, cold: 4 * petabyte, written: 0.02, skims: 0.1, deliver: 1, rough: true, harsh: true},
 	}
 }
 
@@ -79,6 +81,9 @@ func (b *builder) heavyNight(m mix) {
 		b.users = append(b.users, math.Pow(float64(i+1), -1.1))
 	}
 	h.addNight()
+	if m.harsh {
+		h.harden()
+	}
 	b.usualNight, b.newDataset = h.addNight, h.addDataset
 }
 

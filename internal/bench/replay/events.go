@@ -165,6 +165,12 @@ type targets struct {
 func (t *targets) resolve(move *scenario.Move, due time.Time) (leader bool, err error) {
 	down := t.down[move.Target]
 	switch {
+	case move.Target == scenario.AllMembers:
+		move.Nodes = nil
+		for i := range matchmakers {
+			move.Nodes = append(move.Nodes, matchmakerName(i))
+		}
+		return move.Action != scenario.Join, nil
 	case move.AfterNotice:
 		move.Nodes = down[max(0, len(down)-1):]
 		return false, nil

@@ -248,8 +248,9 @@ const (
 
 // Targets of kind control.
 const (
-	Leader   = "control"
-	Follower = "follower"
+	Leader     = "control"
+	Follower   = "follower"
+	AllMembers = "matchmakers"
 )
 
 // Every scenario has this many central stores, and this many relays in each region.

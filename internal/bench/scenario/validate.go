@@ -47,7 +47,7 @@ func notNegative(v float64, what string) error {
 
 // Validate reports the first thing that a replay could not make sense of.
 func (s *Scenario) Validate() error {
-	n := names{{KindControl, Leader}: true, {KindControl, Follower}: true}
+	n := names{{KindControl, Leader}: true, {KindControl, Follower}: true, {KindControl, AllMembers}: true}
 	if err := s.validateTopology(n); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (w *world) moveExtended(m scenario.Move) {
 			}
 		}
 	case scenario.KindControl:
-		if m.Target == scenario.Leader && (ends(m.Event) || silences(m.Event)) {
+		if m.Target != scenario.Follower && (ends(m.Event) || silences(m.Event)) {
 			w.loseLeader()
 		}
 	}
