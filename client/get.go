@@ -92,8 +92,8 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	defer owner.Close()
-	if len(opts.Globs) > 0 && isDelivered(dir) {
-		return result, fmt.Errorf("task %d has been delivered to %s, whose manifest must list all its outputs: choose another folder", task, dir)
+	if err := spareDelivered(dir, task, opts.Globs); err != nil {
+		return result, err
 	}
 	ctx, release := owner.Guard(ctx)
 	defer release()

@@ -15,6 +15,7 @@ func TestGetLeavesADeliveredManifestAlone(t *testing.T) {
 	before := string(must(os.ReadFile(folder + client.ManifestName)))
 	ann.says(1, "another folder", "get", task, folder, "stdout")
 	ann.Run("get", task, folder)
+	ann.says(1, "another folder", "get", task, folder, "stdout")
 	if after := string(must(os.ReadFile(folder + client.ManifestName))); after != before {
 		t.Errorf("the manifest has become %s", after)
 	}

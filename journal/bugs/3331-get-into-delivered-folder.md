@@ -6,7 +6,7 @@
 
 **Cause.** A delivered folder has the mark that `get` leaves, and `get` with patterns writes a manifest of only the files that match.
 
-**Fix.** `get` with patterns refuses a folder of the task that has outputs, and no record of a fetch. Without patterns it writes the same manifest, and the folder then counts as fetched.
+**Fix.** `get` with patterns refuses a folder of the task that has outputs, and no record of a fetch. Without patterns it writes the same manifest, and notes in its record that the folder was delivered. At first it did not, so a later `get` with patterns still narrowed the manifest.
 
 **Test.** `TestGetLeavesADeliveredManifestAlone`.
 
