@@ -3,6 +3,7 @@ package rucio
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -50,7 +51,7 @@ func (c *Catalogue) Files(ctx context.Context, names []string) (all []*api.Rucio
 // contents returns a collection's files, by name, each as nil. A stream that the server breaks off between two lines can look whole,
 // so they are counted by a question of their own. That counts a file once for each of a container's datasets that has it.
 func (s session) contents(ctx context.Context, resource string, room int) (map[string]*api.RucioFile, error) {
-	var counted, listed int
+	counted, listed := -1, 0
 	err := each(ctx, s, resource+"/status?dynamic_depth=FILE", nil, func(status struct{ Length int }) error {
 		counted = status.Length
 		return nil
@@ -58,6 +59,8 @@ func (s session) contents(ctx context.Context, resource string, room int) (map[s
 	switch {
 	case err != nil:
 		return nil, err
+	case counted < 0:
+		return nil, errors.New("its status came back empty")
 	case counted == 0:
 		return nil, refuse("it has no files")
 	case counted > room:
@@ -88,17 +91,19 @@ func (s session) locate(ctx context.Context, scope, name string, files map[strin
 	}
 	none := "it has no available replica at " + s.RSE
 	err = each(ctx, s, "/replicas/list", question, func(r record) (err error) {
-		f := &api.RucioFile{Name: r.Scope + ":" + r.Name}
+		f := &api.RucioFile{Name: r.Scope + ":" + r.Name, Lack: none}
 		if _, listed := files[f.GetName()]; !listed {
 			return fmt.Errorf("it has gained the file %q meanwhile", f.GetName())
 		} else if len(r.PFNs) > 0 {
 			files[f.GetName()], err = f, s.place(f, r)
+		} else if files[f.GetName()] == nil {
+			files[f.GetName()] = f
 		}
 		return err
 	})
 	for name, f := range files {
 		if f == nil {
-			files[name] = &api.RucioFile{Name: name, Lack: none}
+			files[name] = &api.RucioFile{Name: name, Lack: "Rucio's list of the replicas at " + s.RSE + " leaves it out, and may have been cut short: try again"}
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package rucio
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -33,8 +34,21 @@ func TestAStreamThatEndsEarlyHidesNoFile(t *testing.T) {
 	}
 	server.Short.Store("/list")
 	files, err := c.Files(t.Context(), []string{"data:d"})
-	if err != nil || !slices.ContainsFunc(files, func(f *api.RucioFile) bool { return f.GetName() == "data:b" && f.GetLack() != "" }) {
+	if err != nil || !slices.ContainsFunc(files, func(f *api.RucioFile) bool {
+		return f.GetName() == "data:b" && strings.Contains(f.GetLack(), "cut short")
+	}) {
 		t.Errorf("a short list of replicas gave %v, %v", files, err)
+	}
+}
+
+func TestAnEmptyStatusIsNoEmptyDataset(t *testing.T) {
+	c, err := Open(file(t, "url: https://example.com\nrse: A\ncredentials: "+file(t, remotetest.RucioToken)),
+		archive.Config{Location: "https://door.example.org/A", Access: remotetest.InMemory(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Files(t.Context(), []string{"data:d"}); err == nil || errors.As(err, new(Refusal)) {
+		t.Error(err)
 	}
 }
 
