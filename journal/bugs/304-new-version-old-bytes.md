@@ -12,4 +12,5 @@
 
 **Cost.** A logged command and `Archive.Hash`. From a server that tells only size and date, files that are added again are hashed for up to 10 s, and the rest are fetched again. A first read of a fresh file on XRootD takes 1 s longer.
 
-**Still open.** An entry of 0.5.0 has no inode. At its first add afterwards it is hashed again if that fits in the 10 s, and otherwise stays warm on its old stamp, as required.
+**The rest, numbered 3223.** An entry of 0.5.0 has no inode. At its first add afterwards it is hashed again if that fits in the 10 s, and at first it otherwise stayed warm on its old stamp.
+The leader now gives any file whose doubt it could not settle a new entry, so it is fetched again. `catalog.TestAFileThatWasSwappedUnderAnOldStampGetsANewEntry` shows it.

@@ -243,6 +243,15 @@ func Doubtful(r pebble.Reader, f *api.File, claimant string) (bool, error) {
 	return doubt || lags, err
 }
 
+// SetApart keeps a listed file from sharing an entry that has been read, if there was no time to settle a doubt by its hash.
+func SetApart(r pebble.Reader, f *api.File, claimant string) error {
+	shared, doubt, _, err := foresee(r, f, claimant)
+	if doubt && len(f.GetHash()) == 0 && len(shared.GetHash()) > 0 {
+		f.Hash = []byte(api.CopiesDiffer) // which equals no entry's, and is never kept
+	}
+	return err
+}
+
 // foresee returns the entry that a listed file would share, if any.
 func foresee(r pebble.Reader, f *api.File, claimant string) (shared *api.File, doubt, lags bool, _ error) {
 	place := &Place{}

@@ -19,7 +19,7 @@ import (
 
 // A file with no adler32 in the catalogue gets its hash, when it is added or first read, only from copies that all agree.
 // Each origin that has been seen with its path has a say until it is drained, shows that its copy is gone, or an admin says so.
-// If a list named the path again after it was read, and some origin was silent, any may have a newer version, so all have a say.
+// If a list named the path, and not every origin told whether it has it, any may have a newer version or the only sound copy, so all have a say.
 
 // hashPatience is how long an origin has to say how its reading is going, which it does within a second.
 const hashPatience = 5 * time.Second
@@ -44,7 +44,7 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 		madeSince := len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), caller) && len(past.Seen) > 0 && !slices.Contains(past.Seen, caller)
 		for _, n := range others {
 			answer := resp.GetAnswers()[n.GetName()]
-			if moved := madeSince && answer.GetNoFolder(); !moved && awaited(n, answer, slices.Contains(past.Seen, n.GetName()), past.Read && past.Unstamped) {
+			if moved := madeSince && answer.GetNoFolder(); !moved && awaited(n, answer, slices.Contains(past.Seen, n.GetName()), past.Unstamped) {
 				resp.Awaited = append(resp.Awaited, n.GetName())
 			}
 		}

@@ -62,12 +62,13 @@ func (svc *Service) compare(ctx context.Context, l *Listing, unheard map[*api.Fi
 		}
 		groups = append(groups, files)
 	}
-	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	brief, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
 	for _, files := range groups {
-		svc.fetchHashes(ctx, files)
+		svc.fetchHashes(brief, files)
 	}
-	return nil
+	_, err := svc.pick(ctx, slices.Concat(groups...), func(r pebble.Reader, f *api.File) (bool, error) { return false, catalog.SetApart(r, f, claimant) })
+	return err
 }
 
 // toHash returns the files whose stamps leave doubt, and then those whose first read would need several origins,
@@ -158,7 +159,7 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 }
 
 // fetchStamps adds to the files the stamps that origins give in time, and returns those with no adler32 of which some origin has not told.
-// If such a file has been read it gets none: that origin may have a newer version, and a mirror's stamp would tie it to the old bytes.
+// Such a file gets none: that origin may have other bytes, so it must have a say, and a mirror's stamp would tie the file to what was read before.
 func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) (unheard map[*api.File]bool, _ error) {
 	answers := svc.askStamps(ctx, files)
 	origins := svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")
@@ -168,7 +169,7 @@ func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) (unheard
 		unheard[f] = f.Adler32 == nil && slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
 			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], slices.Contains(past.Seen, n.GetName()), true)
 		})
-		return unheard[f] && past.Read, err
+		return unheard[f], err
 	})
 	for _, f := range unsure {
 		f.Stamps = nil

@@ -71,12 +71,12 @@ func TestACopyThatIsKnownOfHasItsSay(t *testing.T) {
 	equal, rotten := g.add("equal"), g.add("rotten")
 	b.noBytes.Store(true)
 	late := g.add("late")
-	b.down.Store(true)
-	g.gives("good", equal, "equal") // it was compared when it was added
-
 	g.Write(g.Archive, "listed", []byte("only"))
 	g.Write(g.Work, "list", []byte("listed\t4\n"))
-	g.gives("only", g.add("--from", "list"), "listed") // b was never seen to have it
+	listed := g.add("--from", "list")
+	b.down.Store(true)
+	g.gives("good", equal, "equal")   // it was compared when it was added
+	g.gives("only", listed, "listed") // b has said that it lacks it
 
 	task := g.awaitsCopy(rotten, "rotten")
 	b.down.Store(false)
@@ -87,6 +87,19 @@ func TestACopyThatIsKnownOfHasItsSay(t *testing.T) {
 	task = g.awaitsCopy(late, "late")
 	g.Run("admin", "node", "drain", "b")
 	g.prints(task, "good")
+}
+
+func TestAMirrorThatHasBeenDownSinceAListWasAddedHasItsSay(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "f", []byte("goof"))
+	g.Write(b.dir, "f", []byte("good"))
+	g.Write(g.Work, "list", []byte("f\t4\n"))
+	b.down.Store(true)
+	task := g.awaitsCopy(g.add("--from", "list"), "f")
+	b.down.Store(false)
+	g.refuses("nothing says which is right", "wait", task)
 }
 
 func TestAListDoesNotGetOldBytesWhileTheNewAreOutOfReach(t *testing.T) {
