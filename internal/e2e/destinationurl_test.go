@@ -3,9 +3,14 @@ package e2e
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/net/webdav"
 
 	"example.org/tess/api"
 )
@@ -141,4 +146,25 @@ func TestARetryDoesNotCompleteAFolderThatHasLostAJob(t *testing.T) {
 	g.says(1, "has lost 0/o", "wait", task)
 	g.Run("export", task, "disk:skim")
 	g.likeGet(task, "skim")
+}
+
+func TestADestinationMovesAwayFromStorageThatHangs(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	var hangs atomic.Bool
+	old := t.TempDir()
+	dav := &webdav.Handler{FileSystem: webdav.Dir(old), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if hangs.Load() {
+			<-r.Context().Done()
+		}
+		dav.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Url, l.Settings.LeaseS = server.URL, 60 })
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim")
+	hangs.Store(true)
+	if err := errors.Join(os.CopyFS(next, os.DirFS(old)), g.moveTo(t.Context(), next)); err != nil {
+		t.Error(err)
+	}
 }

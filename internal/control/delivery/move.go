@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -17,14 +20,22 @@ import (
 	"example.org/tess/internal/results"
 )
 
-// mostSought bounds the folders of each kind that are looked for in vain, before a url is taken to have none.
-const mostSought = 256
+const (
+	// mostSought bounds the folders of each kind that are looked for in vain, before a url is taken to have none.
+	mostSought = 64
+	// A check ends within a client's patience, and the old url, which may hang, gets only a part of that.
+	checkFor, oldPatience = 24 * time.Second, 8 * time.Second
+	// resumeWithin is how soon a check that has run out of time must be repeated, to go on from where it was.
+	resumeWithin = 10 * time.Minute
+)
 
 // A move is a new url for a destination.
 type move struct {
 	*Service
 	from, to *api.Destination
-	anyOld   bool // some folder is seen at the old url
+	anyOld   bool      // some folder is seen at the old url
+	passed   *sync.Map // by target, each delivery as it was when it passed
+	paused   time.Time
 }
 
 // CheckMove refuses a new url for a destination, if the folders that have only copies have not gone there, or what is there is a copy that is or may become outdated.
@@ -34,18 +45,44 @@ func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) er
 	if err != nil {
 		return err
 	}
-	m, sample := move{Service: svc, from: from, to: to}, slices.Concat(spread(sole), spread(others))
-	absence := m.findAny(ctx, to, sample)
-	if absence != nil && len(sole) > 0 {
-		return leftBehind(sole[0], absence)
-	} else if absence != nil {
-		return ctx.Err()
+	ctx, cancel := context.WithTimeout(ctx, checkFor)
+	defer cancel()
+	m := svc.pausedMove.Swap(nil)
+	if m == nil || !proto.Equal(m.from, from) || !proto.Equal(m.to, to) || time.Since(m.paused) > resumeWithin {
+		m = &move{Service: svc, from: from, to: to, passed: new(sync.Map)}
+		sample := slices.Concat(spread(sole), spread(others))
+		if absence := m.findAny(ctx, to, sample); ctx.Err() != nil {
+			return fmt.Errorf("the stores get no answer from the new url of %s", to.GetName())
+		} else if absence != nil && len(sole) > 0 {
+			return leftBehind(sole[0], absence)
+		} else if absence != nil {
+			return nil
+		}
+		brief, cancel := context.WithTimeout(ctx, oldPatience)
+		defer cancel()
+		m.anyOld = from != nil && m.findAny(brief, from, sample) == nil
 	}
-	m.anyOld = from != nil && m.findAny(ctx, from, sample) == nil
-	if err := each(ctx, sole, m.check); err != nil {
-		return err
+	var passed atomic.Int64
+	check := func(ctx context.Context, d *queue.Delivery) error {
+		was, _ := m.passed.Load(target{d.GetTask(), d.To()})
+		if was, _ := was.(*queue.Delivery); !proto.Equal(was, d) {
+			if err := cmp.Or(m.check(ctx, d), ctx.Err()); err != nil {
+				return err
+			}
+			m.passed.Store(target{d.GetTask(), d.To()}, d)
+		}
+		passed.Add(1)
+		return nil
 	}
-	return cmp.Or(each(ctx, others, m.check), ctx.Err())
+	if err = each(ctx, sole, check); err == nil {
+		err = each(ctx, others, check)
+	}
+	if ctx.Err() != nil {
+		m.paused = time.Now()
+		svc.pausedMove.Store(m)
+		return fmt.Errorf("%d of the %d folders of %s have been checked at its new url so far: apply again to go on", passed.Load(), len(sole)+len(others), to.GetName())
+	}
+	return err
 }
 
 // foldersAt returns the deliveries that have begun a folder at a destination, by whether that has only copies.
@@ -153,9 +190,13 @@ func (m move) try(ctx context.Context, d *queue.Delivery, order *api.DeliveryOrd
 // check says why a delivery forbids the move, if it does.
 func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 	try := func(order *api.DeliveryOrder) error { return m.try(ctx, d, order) }
-	missing, atOld := try(&api.DeliveryOrder{Destination: m.to}), m.anyOld && try(&api.DeliveryOrder{Destination: m.from}) == nil
+	brief, cancel := context.WithTimeout(ctx, oldPatience)
+	defer cancel()
+	atOld := m.anyOld && m.try(brief, d, &api.DeliveryOrder{Destination: m.from}) == nil
+	oldAway := !m.anyOld || brief.Err() != nil
+	missing := try(&api.DeliveryOrder{Destination: m.to})
 	switch probe := "/.tess-parts/" + rand.Text(); {
-	case missing != nil && (atOld || hasOnlyCopies(d) && !m.anyOld):
+	case missing != nil && (atOld || hasOnlyCopies(d) && oldAway):
 		err = missing
 	case missing != nil: // its owner has deleted it
 	case atOld && d.GetClosed():

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,7 +45,9 @@ type Config struct {
 type Service struct {
 	Config
 	delays sync.Map // by target: why it does not get on
-	gates  sync.Map // by destination
+	gates  sync.Map // by destination and url
+
+	pausedMove atomic.Pointer[move]
 
 	mu    sync.Mutex
 	news  map[uint64]bool // tasks; nil unless it leads

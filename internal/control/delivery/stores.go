@@ -118,7 +118,7 @@ type gate struct {
 
 // inTurn has one store after another do something at a destination, until one succeeds. It returns all that it has tried.
 func (svc *Service) inTurn(ctx context.Context, to *api.Destination, tried []string, do func(store string) error) ([]string, error) {
-	shared, _ := svc.gates.LoadOrStore(to.GetName(), &gate{turns: semaphore.NewWeighted(turnsAtOnce)})
+	shared, _ := svc.gates.LoadOrStore([2]string{to.GetName(), to.GetUrl()}, &gate{turns: semaphore.NewWeighted(turnsAtOnce)})
 	g, free := shared.(*gate), len(tried) == 0
 	if err := g.turns.Acquire(ctx, 1); err != nil {
 		return nil, err
