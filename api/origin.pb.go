@@ -419,7 +419,7 @@ func (x *Unproven) GetCause() string {
 
 type HashRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`   // its path and size
+	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`   // its path and size, and any adler32 that is enough to show
 	Round         string                 `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"` // requests of one round share a reading
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -477,6 +477,7 @@ type HashResponse struct {
 	Failed        bool                   `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`                     // the archive could not be read, which may pass
 	Unproven      bool                   `protobuf:"varint,5,opt,name=unproven,proto3" json:"unproven,omitempty"`                 // the file was not found, and a disk may be unmounted
 	NoFolder      bool                   `protobuf:"varint,6,opt,name=no_folder,json=noFolder,proto3" json:"no_folder,omitempty"` // the file was not found, and neither was its folder
+	Fits          bool                   `protobuf:"varint,7,opt,name=fits,proto3" json:"fits,omitempty"`                         // its copy has the request's adler32. If the archive says so, there is no hash.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +550,13 @@ func (x *HashResponse) GetUnproven() bool {
 func (x *HashResponse) GetNoFolder() bool {
 	if x != nil {
 		return x.NoFolder
+	}
+	return false
+}
+
+func (x *HashResponse) GetFits() bool {
+	if x != nil {
+		return x.Fits
 	}
 	return false
 }
@@ -1069,14 +1077,15 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"F\n" +
 	"\vHashRequest\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\tR\x05round\"\xa7\x01\n" +
+	"\x05round\x18\x02 \x01(\tR\x05round\"\xbb\x01\n" +
 	"\fHashResponse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x16\n" +
 	"\x06failed\x18\x04 \x01(\bR\x06failed\x12\x1a\n" +
 	"\bunproven\x18\x05 \x01(\bR\bunproven\x12\x1b\n" +
-	"\tno_folder\x18\x06 \x01(\bR\bnoFolder\"I\n" +
+	"\tno_folder\x18\x06 \x01(\bR\bnoFolder\x12\x12\n" +
+	"\x04fits\x18\a \x01(\bR\x04fits\"I\n" +
 	"\x10HashAheadRequest\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x12\n" +
 	"\x04lead\x18\x02 \x01(\bR\x04lead\"\xb5\x01\n" +

@@ -93,6 +93,10 @@ func (svc *Service) Vouch(ctx context.Context, req *api.VouchRequest) (*api.Vouc
 
 // askHashes returns the answers of those origins that give one.
 func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.File, round string) map[string]*api.HashResponse {
+	return svc.askEach(ctx, origins, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round})
+}
+
+func (svc *Service) askEach(ctx context.Context, origins []*api.Node, req *api.HashRequest) map[string]*api.HashResponse {
 	ctx, cancel := context.WithTimeout(ctx, hashPatience)
 	defer cancel()
 	answers := map[string]*api.HashResponse{}
@@ -100,7 +104,7 @@ func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.F
 	var all sync.WaitGroup
 	for _, origin := range origins {
 		all.Go(func() {
-			answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round})
+			answer, err := svc.archiveAt(origin).Hash(ctx, req)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()

@@ -18,10 +18,10 @@ import (
 
 // An origin that was down when a file with no checksum was added, or that joined later, had no say in its hash. This file compares its copy after all.
 
-// finalHashes is askHashes, once all the readings have ended.
-func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api.File) []*api.HashResponse {
-	for round := rand.Text(); ; {
-		if answers := slices.Collect(maps.Values(svc.askHashes(ctx, origins, f, round))); !slices.ContainsFunc(answers, (*api.HashResponse).GetPending) {
+// finalHashes is askHashes, once all the readings have ended. A copy that has the checksum, if there is one, need show no more.
+func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api.File, adler32 *uint32) []*api.HashResponse {
+	for req := (&api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: adler32}, Round: rand.Text()}); ; {
+		if answers := slices.Collect(maps.Values(svc.askEach(ctx, origins, req))); !slices.ContainsFunc(answers, (*api.HashResponse).GetPending) {
 			return answers
 		}
 	}
@@ -32,8 +32,8 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 	comparing, ctx := errgroup.WithContext(ctx)
 	comparing.SetLimit(aheadTurns)
 	for _, f := range files {
-		hadSay := len(f.GetHash()) > 0 && len(f.GetOrigins()) > 0 && len(holders(search.staying, f)) > 0
-		if _, done := search.alike.Load(f.GetId()); done || hadSay || f.Adler32 != nil || len(holders(search.drained, f)) == 0 {
+		hadSay := f.Adler32 == nil && len(f.GetHash()) > 0 && len(f.GetOrigins()) > 0 && len(holders(search.staying, f)) > 0
+		if _, done := search.alike.Load(f.GetId()); done || hadSay || len(holders(search.drained, f)) == 0 {
 			continue
 		}
 		comparing.Go(func() error {
@@ -52,18 +52,18 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 
 // outlastsDrain reports whether the staying origins have what the draining ones can still give of a file.
 func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f *api.File) bool {
-	staying := svc.finalHashes(ctx, search.staying, f)
+	staying := svc.finalHashes(ctx, search.staying, f, f.Adler32)
 	stays := func(hash []byte) bool {
 		return len(hash) > 0 && slices.ContainsFunc(staying, func(a *api.HashResponse) bool { return bytes.Equal(a.GetHash(), hash) })
 	}
-	if stays(f.GetHash()) {
+	if stays(f.GetHash()) || slices.ContainsFunc(staying, (*api.HashResponse).GetFits) {
 		return true
 	}
 	drained := holders(search.drained, f)
-	leaving := svc.finalHashes(ctx, drained, f)
+	leaving := svc.finalHashes(ctx, drained, f, f.Adler32)
 	return len(leaving) == len(drained) && !slices.ContainsFunc(leaving, func(a *api.HashResponse) bool {
 		isTheFile := len(a.GetHash()) > 0 && (len(f.GetHash()) == 0 || bytes.Equal(a.GetHash(), f.GetHash()))
-		return a.GetFailed() || isTheFile && !stays(a.GetHash())
+		return a.GetFailed() || a.GetFits() && !stays(a.GetHash()) || isTheFile && !stays(a.GetHash())
 	})
 }
 
@@ -104,7 +104,7 @@ func (h *hasher) audit(ctx context.Context, s *sweep, f unhashed) {
 		outcome, its := h.ask(ctx, origin, &api.HashAheadRequest{File: f.File}), auditedCopy{f.GetId(), origin.GetName()}
 		_, wasUnlike := h.audited.Load(its)
 		if outcome == api.HashAheadResponse_OUTCOME_UNSPECIFIED {
-			switch answers := h.finalHashes(ctx, []*api.Node{origin}, f.File); {
+			switch answers := h.finalHashes(ctx, []*api.Node{origin}, f.File, nil); {
 			case len(answers) == 0:
 				outcome = api.HashAheadResponse_OUTCOME_NOT_NOW
 			case answers[0].GetFailed():

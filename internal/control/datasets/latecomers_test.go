@@ -1,12 +1,13 @@
 package datasets_test
 
 import (
+	"fmt"
+	"hash/adler32"
 	"os"
 	"strings"
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func (g grid) awaitProblem(want string) {
@@ -58,7 +59,7 @@ func TestADrainTakesNoEntrysWordForWhereItsFileIs(t *testing.T) {
 	g.awaitProblem(`"run/moves" of task ` + with)
 }
 
-func TestAMirrorThatWasDownAtFirstIsComparedWhenItIsBack(t *testing.T) {
+func TestAMirrorThatWasDrainedAtFirstIsComparedWhenItIsBack(t *testing.T) {
 	t.Parallel()
 	g, mirror := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
 	g.Write(g.Archive, "run/f", []byte("good"))
@@ -66,12 +67,13 @@ func TestAMirrorThatWasDownAtFirstIsComparedWhenItIsBack(t *testing.T) {
 	g.Write(mirror, "list", []byte("run/f\t4\n"))
 	g.addOrigin("rotten", mirror)
 	g.Kill("origin-0")
+	g.Run("admin", "node", "drain", "origin-0")
 	g.add("--from", mirror+"/list")
-	got := g.Run("cat", "--region", "r0", "d", "run/f")
 	task := g.skim("d")
 	merged := g.Run("merge", task, "--wait", "--output", "skim.txt", "--", "sh", "-c", "cat {parts} >{output}")
 	other := g.Run("submit", "--wait", "--", "true")
 	g.check(g.Start("origin-0"))
+	g.Run("admin", "node", "resume", "origin-0")
 	g.awaitProblem("run/f")
 	g.Eventually("its result to be refused", func() bool {
 		_, said, code := g.Try("get", task, t.TempDir())
@@ -82,7 +84,34 @@ func TestAMirrorThatWasDownAtFirstIsComparedWhenItIsBack(t *testing.T) {
 	g.Run("get", other, "other")
 	g.Write(g.Archive, "run/f", []byte("goof")) // as if that had been the rotten one
 	g.Eventually("its result to be given", func() bool { _, _, code := g.Try("get", task, t.TempDir()); return code == 0 })
-	t.Run("first read", func(t *testing.T) {
-		bugtest.Shows(t, got == "goof", "3216: a rotten copy is believed while its mirror has been down since the list was added", got)
-	})
+}
+
+func TestADrainChecksACopyAgainstItsChecksum(t *testing.T) {
+	t.Parallel()
+	g, later := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	g.Write(g.Archive, "run/f", []byte("good"))
+	g.Write(later, "run/f", []byte("goof"))
+	g.Write(g.Work, "list", fmt.Appendf(nil, "run/f\t4\t%08x\n", adler32.Checksum([]byte("good"))))
+	g.add("--from", "list")
+	g.addOrigin("later", later)
+	g.Run("admin", "node", "drain", "origin-0")
+	g.awaitProblem("the same bytes")
+	g.Write(later, "run/f", []byte("good"))
+	g.Write(g.Archive, "run/f", []byte("goof"))
+	g.awaitProblem("")
+}
+
+func TestADrainWaitsForADiskThatIsAway(t *testing.T) {
+	t.Parallel()
+	g, later := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	g.Write(g.Archive, "disk/f", []byte("good"))
+	g.Write(g.Archive, "other", nil)
+	g.Write(later, "other", nil)
+	g.add("disk")
+	g.check(os.RemoveAll(g.Archive + "/disk"))
+	g.addOrigin("later", later)
+	g.Run("admin", "node", "drain", "origin-0")
+	g.awaitProblem("tess admin forget origin-0 disk")
+	g.Run("admin", "forget", "origin-0", "disk")
+	g.awaitProblem("")
 }

@@ -2,7 +2,9 @@ package datasets
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/crash"
 )
 
@@ -210,6 +213,11 @@ func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, o
 	if err == nil && !search.anyDown { // what no origin has is not lost by retiring one
 		var nowhere []*api.File
 		nowhere, err = svc.lackedBy(ctx, search.drained, files, false)
+		if err == nil {
+			if problem, err = svc.awayFrom(ctx, search.drained, of, nowhere); problem != "" {
+				return problem, nil
+			}
+		}
 		isNowhere := func(f *api.File) bool { return slices.Contains(nowhere, f) }
 		files, doubted = slices.DeleteFunc(files, isNowhere), slices.DeleteFunc(doubted, isNowhere)
 	}
@@ -223,6 +231,32 @@ func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, o
 		problem += ", with the other names that it had when it was added: copy those too, or read it once before the drain"
 	}
 	return problem, nil
+}
+
+// awayFrom describes one of some files that a draining origin does not list, and may have on a disk that is not mounted.
+func (svc *Service) awayFrom(ctx context.Context, drained []*api.Node, of string, files []*api.File) (problem string, _ error) {
+	var paths []string
+	for _, f := range files {
+		paths = append(paths, f.GetPath())
+	}
+	gone := map[copyAt]bool{}
+	svc.lookUp(ctx, drained, paths, func(origin string, l originListing) {
+		for path, missing := range l.missing {
+			gone[copyAt{origin, path}] = missing && l.noFolder[path] == "" && l.unproven[path] == ""
+		}
+	})
+	_, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
+		past, err := catalog.PastOf(r, f)
+		vouched, failure := catalog.Vouched(r, f.GetId())
+		for _, n := range holders(drained, f) {
+			name := n.GetName()
+			if had := slices.Contains(past.Seen, name) || len(past.Seen) == 0 && !slices.Contains(past.Gone, name); had && vouched && !gone[copyAt{name, f.GetPath()}] {
+				problem = fmt.Sprintf("no origin shows %q of %s, which %s is to hand over. %s", f.GetPath(), of, name, content.ForgetAdvice(name, path.Dir(f.GetPath())))
+			}
+		}
+		return false, errors.Join(err, failure)
+	})
+	return problem, err
 }
 
 // inDoubt returns those of some files in the archive that the staying origins must be asked about. An entry says where its

@@ -34,6 +34,7 @@ const (
 
 var (
 	errBadCopy      = errors.New("it is not a good copy")
+	errFits         = errors.New("its archive has the checksum that was asked for, so it was not read")
 	errCopiesDiffer = errors.New("its data servers have different bytes")
 )
 
@@ -50,17 +51,20 @@ type hashings struct {
 
 // Hash implements api.ArchiveHandler.
 func (s *server) Hash(ctx context.Context, req *api.HashRequest) (*api.HashResponse, error) {
+	checksum := req.GetFile() != nil && req.GetFile().Adler32 != nil
 	p := s.trees.hashing(req)
 	select {
 	case <-p.done:
-		if errors.Is(p.err, errCopiesDiffer) {
+		if errors.Is(p.err, errFits) {
+			return &api.HashResponse{Fits: true}, nil
+		} else if errors.Is(p.err, errCopiesDiffer) {
 			return &api.HashResponse{Hash: []byte(api.CopiesDiffer)}, nil
 		} else if p.err != nil {
 			s.Log.Debug("a copy has no say in its file's hash", "path", req.GetFile().GetPath(), "error", p.err)
 			unproven := errors.Is(p.err, archive.ErrUnproven)
 			return &api.HashResponse{Failed: !noGoodCopy(p.err) && !unproven, Unproven: unproven, NoFolder: errors.As(p.err, new(archive.NoFolder))}, nil
 		}
-		return &api.HashResponse{Hash: p.tree.Hash[:]}, nil
+		return &api.HashResponse{Hash: p.tree.Hash[:], Fits: checksum}, nil
 	case <-ctx.Done():
 	case <-time.After(hashHold):
 	}
@@ -96,6 +100,11 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 	if err != nil {
 		return nil, err
 	}
+	if file.Adler32 != nil {
+		if kept, err := t.archive.Adler32(ctx, name); err == nil && kept != nil && *kept == file.GetAdler32() {
+			return nil, errFits
+		}
+	}
 	t.tape.Await(ctx, name)
 	kept, err := t.archive.Adler32(ctx, name)
 	if err != nil {
@@ -121,6 +130,8 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 		err = errCopiesDiffer
 	} else if err == nil && kept != nil && *kept != sum {
 		err = fmt.Errorf("%w: it has adler32 %08x, and its archive says %08x", errBadCopy, sum, *kept)
+	} else if err == nil && file.Adler32 != nil && file.GetAdler32() != sum {
+		err = fmt.Errorf("%w: it has adler32 %08x, and the catalogue says %08x", errBadCopy, sum, file.GetAdler32())
 	}
 	return tree, cmp.Or(err, ctx.Err())
 }
