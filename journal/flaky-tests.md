@@ -27,7 +27,7 @@ The race detector, over most of the servers' packages, found no race; under it `
 - Pebble met damage just as `Open` returned, and the test no longer listened for that, as a member does.
 - Three causes are inferred from the code, since none of these failed twice: a survey's repairs pass the ration of a store's last room, a relief that begins early ends early, and a fork's `TMPDIR` changes if mounts appear under `/tmp`.
 
-`TestNoWayOfStreamingCommitsAShortAnswer` fails if its process stands still for half a second. That is the rule which it tests, so it stays.
+`TestNoWayOfStreamingCommitsAShortAnswer` failed if its process stood still for half a second, since a pilot's freeze spoils a run whose inputs are not yet open. Freezes now count only in the run that is to be spoilt, and stalls in all three as before. That run's bytes come when its reader has given up, and no longer 2 s after its limit.
 
 ## The four that were left
 

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/stream"
 )
 
 func needFuse(t *testing.T, m *machine) {
@@ -78,11 +80,26 @@ func (l *late) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, len
 	}
 }
 
-// Each reader gives up after LIMIT seconds, and the script around it then exits 0.
+// withheld is a source that gives nothing until a context has ended.
+type withheld struct {
+	*machine
+	until context.Context
+}
+
+func (h withheld) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	select {
+	case <-h.until.Done():
+		return h.machine.Copy(ctx, w, in, offset, length)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Each reader gives up after LIMIT seconds and says "over", and the script around it then exits 0.
 func TestNoWayOfStreamingCommitsAShortAnswer(t *testing.T) {
 	t.Parallel()
 	const goesOn = `XRD_TIMEOUTRESOLUTION=1 python -c 'import os, sys, time; from XRootD import client; f = client.File(); f.open(sys.argv[1])
-os.write(1, f.read(0, 99, timeout=int(sys.argv[2]))[1]); time.sleep(2); f.close()' $1 $LIMIT`
+os.write(1, f.read(0, 99, timeout=int(sys.argv[2]))[1]); os.write(2, b"over"); time.sleep(2); f.close()' $1 $LIMIT`
 	hep := os.Getenv("HEP_PREFIX")
 	for name, way := range map[string]struct {
 		as     api.StreamAs
@@ -102,16 +119,26 @@ os.write(1, f.read(0, 99, timeout=int(sys.argv[2]))[1]); time.sleep(2); f.close(
 			if way.as == api.StreamAs_STREAM_AS_FILE {
 				needFuse(t, m)
 			}
-			b := streaming(shell(way.script+" | wc -c", "{input}"), way.as, m.input("a", "0123456789"))
-			run := func(limit string, delay time.Duration) outcome {
+			b := streaming(shell(way.script+" | wc -c; echo over >&2", "{input}"), way.as, m.input("a", "0123456789"))
+			// A freeze of this process rightly spoils any run, so it counts only in the one that is to be spoilt.
+			run := func(limit string, source stream.Source, freezeSlack time.Duration, opts Options) outcome {
 				b.Program.Env = map[string]string{"LIMIT": limit, "PATH": hep + "/bin:/usr/bin:/bin"}
-				m.runner.cfg.Source = &late{machine: m, by: delay}
-				return m.run(b)
+				m.runner.cfg.Source, m.runner.streams.FreezeSlack = source, freezeSlack
+				return m.runWith(b, opts)
 			}
-			run("600", 3*time.Second).gives(map[string]string{"stdout": "10\n"})
-			run("5", 7*time.Second).ends(machineAtFault, "gave up on a read")
+			run("600", &late{machine: m, by: 3 * time.Second}, time.Hour, Options{}).gives(map[string]string{"stdout": "10\n"})
+			reading, over := context.WithCancel(t.Context())
+			defer over()
+			run("5", withheld{m, reading}, 0, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
+				if strings.Contains(string(p), "over") {
+					over()
+				}
+				return len(p), nil
+			})}).ends(machineAtFault, "gave up on a read")
+			m.mu.Lock()
 			clear(m.files)
-			run("600", 0).ends(api.Outcome_OUTCOME_INPUT_UNAVAILABLE, "")
+			m.mu.Unlock()
+			run("600", m, time.Hour, Options{}).ends(api.Outcome_OUTCOME_INPUT_UNAVAILABLE, "")
 		})
 	}
 }

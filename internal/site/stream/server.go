@@ -60,6 +60,8 @@ type Meter interface {
 type Server struct {
 	// Slack lengthens the stalls and pauses that count as holding a read up.
 	Slack time.Duration
+	// FreezeSlack lengthens only the pilot's own pauses, further. It is for tests of stalls, whose process a busy machine may pause.
+	FreezeSlack time.Duration
 	// Layouts, if set, tells where the columns of ROOT files lie, so that those which are read as files are fetched ahead.
 	Layouts *rootfile.Reader
 
