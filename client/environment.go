@@ -118,12 +118,21 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 }
 
 // isOwnScratch reports whether a variable names a folder of this account's to write in. Jobs lack that, and have their own.
+// A cache that holds files, and is neither temporary nor hidden in the home, may be one that a site mounts.
 func isOwnScratch(name, value string) bool {
-	has := func(variable string) bool {
-		return len(os.Getenv(variable)) > 1 && strings.Contains(value, os.Getenv(variable))
+	home, words := os.Getenv("HOME"), strings.NewReplacer("-", "/", "_", "/")
+	inHome := len(home) > 1 && strings.HasPrefix(value+"/", home+"/")
+	names := func(variable string) bool {
+		return os.Getenv(variable) != "" && strings.Contains(words.Replace(value+"/"), words.Replace("/"+os.Getenv(variable)+"/"))
 	}
-	scratch := slices.Contains([]string{"TMPDIR", "TMP", "TEMP", "XDG_RUNTIME_DIR", "MPLCONFIGDIR"}, name) || strings.HasSuffix(name, "CACHE_DIR") || strings.HasSuffix(name, "CACHE_HOME")
-	return scratch && (has("HOME") || has("USER") || has("LOGNAME"))
+	passing := slices.ContainsFunc([]string{home + "/.", "/var/tmp/", "/dev/shm/", "/run/", "/tmp/" + os.Getenv("USER")}, func(start string) bool { return strings.HasPrefix(value, start) })
+	if !inHome && !names("USER") && !names("LOGNAME") {
+		return false
+	} else if strings.HasSuffix(name, "CACHE_DIR") || strings.HasSuffix(name, "CACHE_HOME") {
+		files, _ := os.ReadDir(value) // what cannot be read holds nothing for this account
+		return passing || len(files) == 0 || name == "XDG_CACHE_HOME"
+	}
+	return slices.Contains([]string{"TMPDIR", "TMP", "TEMP", "XDG_RUNTIME_DIR", "MPLCONFIGDIR"}, name)
 }
 
 // condaVariables returns what conda sets before it runs the scripts: the packages' variables, and over them

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -36,7 +38,7 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 	if err != nil {
 		return nil, err
 	}
-	mentions, err := t.searchSoftware(ctx, dir, info)
+	mentions, err := t.searchSoftware(ctx, dir, info, o.At != "")
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +97,8 @@ func readSoftware(ctx context.Context, dir string, o SoftwareOptions) (*tree, *a
 }
 
 // searchSoftware is search. If a link gives the software's folder another path, which its files name, it has jobs see it there too.
-func (t *tree) searchSoftware(ctx context.Context, dir string, info *api.SoftwareInfo) (map[string]string, error) {
+// placed says that its user has chosen the first.
+func (t *tree) searchSoftware(ctx context.Context, dir string, info *api.SoftwareInfo, placed bool) (map[string]string, error) {
 	typed, err := localpath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -107,16 +110,22 @@ func (t *tree) searchSoftware(ctx context.Context, dir string, info *api.Softwar
 	if shown, _ := filepath.EvalSymlinks(info.GetPath()); shown != other { // it was built for somewhere else
 		return t.search(ctx)
 	}
+	others, err := t.otherPaths(ctx, other, info)
+	if err != nil {
+		return nil, err
+	}
 	if other == info.GetPath() {
 		other = typed
 	}
-	if api.CheckOtherPath(info, other) != nil {
-		return t.search(ctx)
+	found, err := t.search(ctx, other) // which looks in archives too
+	if found[other] != "" && api.CheckOtherPath(info, other) == nil {
+		others = append([]string{other}, slices.DeleteFunc(others, func(path string) bool { return path == other })...)
 	}
-	found, err := t.search(ctx, other)
-	if found[other] != "" {
-		info.OtherPath = other
-		delete(found, other)
+	if delete(found, other); len(others) > 1 && !placed {
+		return nil, invalid(fmt.Errorf("the software's files name its folder as %s, and jobs can see it at only one of those beside %s: give the one that matters most as --at",
+			strings.Join(others, " and "), info.GetPath()))
+	} else if len(others) > 0 {
+		info.OtherPath = others[0]
 	}
 	return found, err
 }

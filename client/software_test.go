@@ -179,3 +179,17 @@ func TestAHardLinkInABundleKeepsItsBytes(t *testing.T) {
 		t.Error("a pipe is taken for a file")
 	}
 }
+
+func TestOnlyAnAccountsOwnScratchIsLeftOutOfItsVariables(t *testing.T) {
+	root := lay(t, map[string]string{"site/ed/cond/table": "1", "home/cond/table": "1", "home/.cache/old": "1"})
+	t.Setenv("HOME", root+"/home")
+	t.Setenv("USER", "ed")
+	for value, want := range map[string]bool{
+		"/x/shared/cond": false, "/x/ed.example.org/cond": false, root + "/site/ed/cond": false, root + "/home/cond": false,
+		root + "/home/.cache": true, "/x/scratch/ed": true, "/x/numba-ed": true,
+	} {
+		if isOwnScratch("SOME_CACHE_DIR", value) != want {
+			t.Errorf("%s must give %t", value, want)
+		}
+	}
+}
