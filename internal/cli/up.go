@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/platform/durable"
+	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/syntax/cmdline"
 )
@@ -61,25 +63,29 @@ func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
 	return s, err
 }
 
-// isolation says why this machine cannot isolate the jobs of a grid in that folder, if it cannot. It fails on mounts that every pilot would refuse.
-func isolation(grid string, mounts []string) (why string, err error) {
+// isolation says why this machine cannot isolate the jobs of a grid in that folder, and why it cannot guard them, if it cannot.
+// It fails on mounts that every pilot would refuse.
+func isolation(grid string, mounts []string) (why, unguarded string, err error) {
 	if err := durable.MkdirAll(grid, 0o700); err != nil {
-		return "", err
+		return "", "", err
 	}
 	dir, err := os.MkdirTemp(grid, "probe-")
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer os.RemoveAll(dir)
-	host, err := sandbox.New(sandbox.Config{Dir: dir + "/cells", Mounts: mounts, Private: dir, Hide: []string{grid}})
+	host, err := sandbox.New(sandbox.Config{Dir: dir + "/cells", Mounts: mounts, Private: dir, Hide: []string{grid}, Barred: fence.Metadata()})
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer host.Close()
 	if refusal := host.Isolation(); refusal != nil {
 		why = refusal.Error()
 	}
-	return why, nil
+	if refusal := cmp.Or(host.Tracing(), host.Fencing()); refusal != nil {
+		unguarded = refusal.Error()
+	}
+	return why, unguarded, nil
 }
 
 func newUpCommand() *cobra.Command {
@@ -102,7 +108,7 @@ how to start each again. The same DIR later brings back the queue, the outputs, 
 			if err != nil {
 				return err
 			}
-			unisolated, err := isolation(dir, shape.Mounts)
+			unisolated, unguarded, err := isolation(dir, shape.Mounts)
 			if err != nil {
 				return err
 			}
@@ -110,6 +116,9 @@ how to start each again. The same DIR later brings back the queue, the outputs, 
 				shape.OnlyUser = api.FirstAdmin
 				fmt.Fprintf(cmd.ErrOrStderr(), "This machine cannot isolate jobs (%s), and any job could read the admin's credential.\n"+
 					"So only the admin's jobs run, unless you give --any-user.\n", unisolated)
+			}
+			if shape.Unguarded = unguarded != ""; shape.Unguarded {
+				fmt.Fprintf(cmd.ErrOrStderr(), "This machine cannot guard jobs (%s), so the pilots run with --allow-unguarded.\n", unguarded)
 			}
 			g, err := localgrid.Up(cmd.Context(), dir, shape, program, detach)
 			if err != nil {

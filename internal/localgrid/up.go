@@ -51,6 +51,8 @@ type Shape struct {
 	Destinations []string `json:"destinations,omitempty"`
 	// AnyUser runs every user's jobs even if they cannot be isolated.
 	AnyUser bool `json:"any_user"`
+	// Unguarded runs jobs even if they cannot be traced or fenced in.
+	Unguarded bool `json:"-"`
 	// OnlyUser, if set, is the one user whose jobs run. It is not remembered, since it depends on the machine.
 	OnlyUser string `json:"-"`
 }
@@ -100,6 +102,9 @@ func (s Shape) Spec(dir string) Spec {
 	_ = unix.Sysinfo(&machine) // cannot fail with a good pointer
 	memory := max(units.Size(machine.Totalram)*units.Size(machine.Unit), units.Size(s.Slots)*memoryPerSlot)
 	var shared []string
+	if s.Unguarded {
+		shared = append(shared, "--allow-unguarded")
+	}
 	for _, path := range s.Mounts {
 		shared = append(shared, "--mount", path)
 	}

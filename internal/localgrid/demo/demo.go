@@ -81,7 +81,7 @@ func (d *Demo) Run(ctx context.Context) (err error) {
 		return err
 	}
 	shape := localgrid.DefaultShape()
-	shape.AnyUser = true // all of its users are the one who runs it
+	shape.AnyUser, shape.Unguarded = true, true // all of its users are the one who runs it
 	shape.Archive, shape.Mounts = filepath.Join(d.dir, "archive"), []string{d.tool}
 	shape.Pilots, shape.CacheSize, shape.Lease = 5, 256*units.MiB, units.Duration(6*time.Second)
 	d.Say("Starting a grid of %d regions, each with %d caches and %d pilots...", shape.Regions, shape.Caches, shape.Pilots)

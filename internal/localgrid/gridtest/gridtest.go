@@ -85,7 +85,7 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 	// A link saves writing and syncing a copy for each grid. Where there can be none, Up makes the copy.
 	installed := localgrid.ProgramPath(dir)
 	_, _ = os.Mkdir(filepath.Dir(installed), 0o755), os.Link(program, installed)
-	shape.AnyUser = true // tests run several users' jobs on any machine
+	shape.AnyUser, shape.Unguarded = true, true // tests run several users' jobs on any machine
 	if g.Grid, err = localgrid.Up(t.Context(), dir, shape, g.program, false); err != nil {
 		t.Fatal(err)
 	}
@@ -114,7 +114,7 @@ func PrepareCentre(t testing.TB, matchmakers, stores int) *Grid {
 func PrepareBehind(t testing.TB, shape localgrid.Shape, proxy func(node string) string) *Grid {
 	t.Helper()
 	g, dir := &Grid{t: t, program: Build(t), Archive: t.TempDir(), Work: t.TempDir()}, t.TempDir()
-	shape.Archive, shape.AnyUser = g.Archive, true
+	shape.Archive, shape.AnyUser, shape.Unguarded = g.Archive, true, true
 	spec := shape.Spec(dir)
 	spec.Program = []string{g.program}
 	for i, n := range spec.Nodes {

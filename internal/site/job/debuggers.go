@@ -3,28 +3,35 @@ package job
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/trace"
 )
 
-// errDebugger has a run repeated untraced, since a process can have only one tracer.
-var errDebugger = errors.New("the program uses a debugger")
+// A run is untraced only if its user or its site has asked for that, since a fault may then go unseen.
 
-// debugged returns that error for a program that was killed as it started a debugger, or as tracing changed what it did. One that had crashed was left to run,
-// and its failure is as good as any.
+// errDebugger has a run repeated with gdb kept from it. One of its processes had crashed and was lent to gdb, and yet it succeeded.
+var errDebugger = errors.New("a debugger has looked at a process that had crashed")
+
+// debugged returns an error for a program that could not be traced throughout. The failure of one that had crashed is as good as any.
 func debugged(box *workdir.Box, failed bool) error {
-	if seen := box.SeenOfProgram(); seen.Has(trace.Untraceable) || seen.Has(trace.Lent) && !failed {
+	const remedy = "--env TESS_TRACE=0 runs it untraced, but a stray signal or a brief fault of the disk may then go unseen"
+	switch seen := box.SeenOfProgram(); {
+	case seen[trace.Untraceable] == trace.Debugger:
+		return fault.Blame("the program starts a debugger, strace or LeakSanitizer, which cannot work while tess traces it: %s", remedy)
+	case seen.Has(trace.Untraceable): // as on a disk with too little room
+		return fmt.Errorf("the program did not finish %s; if it never does, %s", seen[trace.Untraceable], remedy)
+	case seen.Has(trace.Lent) && !failed:
 		return errDebugger
 	}
 	return nil
 }
 
-// debuggers are the last tasks whose programs have used one here, so that each is started twice only once. It is safe for concurrent use.
+// debuggers are the last tasks whose programs have ended with errDebugger here, so that each is started twice only once. It is safe for concurrent use.
 type debuggers struct {
 	mu    sync.Mutex
 	tasks []uint64
@@ -44,12 +51,7 @@ func (d *debuggers) has(task uint64) bool {
 }
 
 // prepare comes before a program is started, and decides whether it is traced. A task may say no with TESS_TRACE=0.
-func (d *debuggers) prepare(box *workdir.Box, b *api.Binding, log io.Writer) {
+func (d *debuggers) prepare(box *workdir.Box, b *api.Binding) {
 	box.NewProgram()
-	if b.GetProgram().GetEnv()["TESS_TRACE"] == "0" {
-		box.Untraced = true
-	} else if box.Traces() && d.has(b.GetId().GetTask()) {
-		box.Untraced = true
-		fmt.Fprintln(log, "tess: this task uses a debugger or does not finish short writes, so it runs untraced: a brief fault of the disk, or a signal to the program alone, may go unseen")
-	}
+	box.Untraced, box.NoLoans = b.GetProgram().GetEnv()["TESS_TRACE"] == "0", d.has(b.GetId().GetTask())
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // runUnstopped repeats a run for as long as the grid spoils it in a way that must not count against the job: by a stop of ours,
-// by tracing a program that has a debugger, by an earlier step's folders, by withholding the job's number, or by holding up reads of ever more inputs.
+// by lending a process to a debugger, by an earlier step's folders, by withholding the job's number, or by holding up reads of ever more inputs.
 // Each stop needs a new save, the next three happen once, and the inputs are so many, so there is an end to that.
 func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]outputs.File, error)) ([]outputs.File, error) {
 	for {

@@ -86,7 +86,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		return ending{}, err
 	}
 	if !a.resident.Up() {
-		a.runner.debuggers.prepare(a.box, a.b, a.stderr)
+		a.runner.debuggers.prepare(a.box, a.b)
 		a.box.NotesSystem = a.reusing.notesSystem()
 	}
 	if a.plan.WithholdsJob() && !a.box.Traces() && a.box.ShowsSite() { // nobody would see which programs it runs

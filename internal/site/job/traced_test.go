@@ -151,7 +151,7 @@ func TestAReadErrorThatOnlyTheProgramMeetsSpoilsARun(t *testing.T) {
 	}
 }
 
-func TestAProgramWithADebuggerRunsUntracedAndIsToldSo(t *testing.T) {
+func TestAProgramWithADebuggerRunsUntracedOnlyIfAskedTo(t *testing.T) {
 	if _, err := exec.LookPath("/usr/bin/strace"); err != nil {
 		t.Skip("needs strace")
 	}
@@ -159,8 +159,10 @@ func TestAProgramWithADebuggerRunsUntracedAndIsToldSo(t *testing.T) {
 	const debugs = `echo once; strace -e trace=exit_group -o /tmp/log true; head -c 10 /tmp/log >out`
 	for task, b := range []*api.Binding{shell(debugs), shell("sh -c 'kill -SEGV $$' || { " + debugs + "; }"), staying(m, debugs)} {
 		b.Id.Task = uint64(100 + task)
+		m.run(b).ends(api.Outcome_OUTCOME_FAILED, "--env TESS_TRACE=0")
+		b.Program.Env = map[string]string{"TESS_TRACE": "0"}
 		o := m.run(b)
-		if steps := strings.Count(o.files["out"], "exit_group"); steps == 0 || strings.Count(o.files["stdout"], "once") != steps || strings.Count(o.files["stderr"], "untraced") != 1 {
+		if steps := strings.Count(o.files["out"], "exit_group"); steps == 0 || strings.Count(o.files["stdout"], "once") != steps || !o.GetUsage().GetUntraced() {
 			t.Errorf("it ended with %v and %q", o.Report, o.files)
 		}
 	}
@@ -169,4 +171,20 @@ func TestAProgramWithADebuggerRunsUntracedAndIsToldSo(t *testing.T) {
 	b := shell(tracer)
 	b.Program.Env = map[string]string{"TESS_TRACE": "0"}
 	m.run(b).gives(map[string]string{"stdout": "1\n"})
+}
+
+func TestAScriptThatOutlivesACrashAndItsStackTraceStaysTraced(t *testing.T) {
+	for _, program := range []string{"/usr/bin/gdb", "/usr/bin/python3"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	o := newTracingMachine(t).run(shell(`python3 -c '
+import ctypes, os, signal
+ctypes.CDLL(None).prctl(0x59616d61, ctypes.c_ulong(-1))
+signal.signal(signal.SIGABRT, lambda *_: (os.system(f"gdb -nx -batch -ex bt -p {os.getpid()}"), os._exit(1)))
+os.kill(os.getpid(), signal.SIGABRT)'; echo whole >out`))
+	if o.gives(map[string]string{"out": "whole\n"}); o.GetUsage().GetUntraced() {
+		t.Error("it ran untraced")
+	}
 }

@@ -77,6 +77,9 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 }
 
 func (p *Pilot) checkTracing() Finding {
+	if err := p.untraced(); err != nil {
+		return finding("tracing", err, "")
+	}
 	if why := p.boxes.Tracing(); why != nil {
 		return Finding{"tracing", Limited, fmt.Sprintf("none (%v): a brief fault of the disk, or a signal to a program alone, may go unseen", why)}
 	}
@@ -98,6 +101,8 @@ func (p *Pilot) checkFence() Finding {
 		return Finding{"network", Limited, fmt.Sprintf("jobs could reach a cloud's metadata service (%v)", why)}
 	case p.cfg.Unbarred:
 		return Finding{"network", Limited, "jobs could reach a cloud's metadata service (--lend-metadata)"}
+	case p.boxes.Isolation() != nil:
+		return Finding{"network", Limited, "jobs cannot connect to a cloud's metadata service, but could have another of this account's processes do so"}
 	}
 	return finding("network", nil, "jobs are kept from clouds' metadata services")
 }

@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,14 +27,26 @@ func (cfg *Config) barred() (fence.Barred, error) {
 	return append(barred, moved...), nil
 }
 
-// unfenced says why the pilot must not work here, if it knows of something to keep jobs from and cannot.
-// Jobs that are not isolated are trusted with all that the pilot's account has.
+// A pilot that cannot guard its jobs takes none, unless its site has said that it may.
+
+// unfenced says why the pilot must not work here, if it cannot keep jobs from what it should. Where
+// something is known to be at stake, that takes isolation too, or a job could have another process connect for it.
 func (p *Pilot) unfenced() error {
-	switch why := p.boxes.Fencing(); {
+	switch why := cmp.Or(p.boxes.Fencing(), p.boxes.Isolation()); {
 	case why != nil && len(p.cfg.Barred) > 0:
 		return fmt.Errorf("jobs cannot be kept from what --bar names: %w", why)
-	case why != nil && p.cfg.Cloud != nil && !p.cfg.Unbarred && p.boxes.Isolation() == nil:
-		return fmt.Errorf("jobs cannot be kept from the cloud's metadata service (%w); use a newer kernel, or --lend-metadata if the machine has no credentials there", why)
+	case p.cfg.Unbarred:
+	case why != nil && p.cfg.Cloud != nil, p.boxes.Fencing() != nil && !p.cfg.Unguarded:
+		return fmt.Errorf("jobs cannot be kept from a cloud's metadata service (%w); give --lend-metadata if the machine is not on a cloud, or has no credentials there", why)
+	}
+	return nil
+}
+
+// untraced is likewise for a machine that forbids tracing.
+func (p *Pilot) untraced() error {
+	if why := p.boxes.Tracing(); why != nil && !p.cfg.NoTracing && !p.cfg.Unguarded {
+		return fmt.Errorf("jobs cannot be traced here (%w), so one that a stray signal or a brief fault of the disk had cut short could commit; "+
+			"allow ptrace, on Linux 5.3 or later, or accept that with --no-tracing", why)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func startGrid(t *testing.T, pilots int, mounts ...string) *gridtest.Grid {
 func startPilot(t *testing.T, g *gridtest.Grid, name string, args ...string) *exec.Cmd {
 	token := localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r0-s0")
 	cmd := g.Command(t.Context(), append([]string{"pilot", "--join", "@" + token, "--name", name, "--dir", t.TempDir(),
-		"--slots", "2", "--memory", "8GiB", "--disk", "8GiB", "--idle-exit", "0", "--any-user"}, args...)...)
+		"--slots", "2", "--memory", "8GiB", "--disk", "8GiB", "--idle-exit", "0", "--any-user", "--allow-unguarded"}, args...)...)
 	cmd.Stderr = t.Output()
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })

@@ -62,6 +62,8 @@ type Config struct {
 	// Barred is what jobs must not connect to, besides the clouds' metadata services. Unbarred lets them reach those.
 	Barred   fence.Barred
 	Unbarred bool
+	// Unguarded works even if the machine lets jobs be neither traced nor kept from those services.
+	Unguarded bool
 
 	// Notice is how long the machine stays after a notice that names no time.
 	Notice time.Duration
@@ -147,7 +149,7 @@ func (p *Pilot) exposure() error {
 
 // Run works until the pilot has left after a notice, or ctx ends, which kills its jobs.
 func (p *Pilot) Run(ctx context.Context) error {
-	if err := cmp.Or(p.exposure(), p.unfenced()); err != nil {
+	if err := cmp.Or(p.exposure(), errors.Join(p.untraced(), p.unfenced())); err != nil {
 		return err
 	}
 	held, release := p.folder.lock.Guard(ctx)

@@ -86,6 +86,7 @@ func (s *script) startPilot(cfg pilot.Config, prepare ...func(*pilot.Pilot)) {
 	cfg.Invitation, err = auth.ReadInvitation(s.grid.Invitation(&api.Node{Name: "s0", Role: api.Role_ROLE_SITE, Site: "s0"}))
 	must(t, err)
 	cfg.Dir, cfg.Name, cfg.Lend = cmp.Or(cfg.Dir, t.TempDir()), "p", &api.Resources{Cores: 4}
+	cfg.Unguarded = true
 	s.pilot, err = pilot.New(cfg)
 	must(t, err)
 	for _, step := range prepare {

@@ -188,3 +188,17 @@ for path in f"/proc/self/fd/{os.open('s', os.O_PATH)}", "/proc/1/root/job/work/s
 		t.Error(got)
 	}
 }
+
+func TestAProgramThatIsNotIsolatedIsFencedToo(t *testing.T) {
+	barred, calls := mock(t, "127.0.0.1")
+	open, _ := mock(t, "127.0.0.1")
+	fenced(t, barred) // or the machine has no fences
+	c := acquire(t, newHost(t, Config{NoNamespaces: true, Barred: fence.Barred{barred}}), "ada")
+	got := saidByPython(t, c, fmt.Sprintf(`
+import socket
+server, caller = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX); server.bind("s"); server.listen(); caller.connect("s")
+print([socket.socket().connect_ex(("127.0.0.1", port)) for port in (%d, %d)])`, barred.Port(), open.Port()))
+	if got != "[13, 0]" || calls.Load() > 0 {
+		t.Errorf("it got %s, and %d calls came through", got, calls.Load())
+	}
+}

@@ -1,32 +1,24 @@
 package sandbox
 
-import (
-	"example.org/tess/internal/site/trace"
-	"runtime"
-	"testing"
-)
-
-// unlessFinished is what is seen of a short call of those that the tracer finishes on amd64.
-func unlessFinished() []trace.Event {
-	if runtime.GOARCH == "amd64" {
-		return nil
-	}
-	return []trace.Event{trace.Untraceable}
-}
+import "testing"
 
 // A signal comes every millisecond. Each program prints True if its calls did as they would untraced.
 func TestTheTracerFinishesTheCallsThatItCutsShort(t *testing.T) {
-	if unlessFinished() != nil {
-		t.Skip("only on amd64 does the tracer finish calls")
-	}
 	const storm = `
-import hashlib, multiprocessing, os, signal, subprocess, threading, time
+import hashlib, multiprocessing, os, signal, socket, subprocess, threading, time
 data = os.urandom(1 << 22); want = hashlib.md5(data).hexdigest().encode()
 def piped(write):
     p = subprocess.Popen("sleep 0.2; md5sum", shell=True, stdin=-1, stdout=-1); write(p.stdin); p.stdin.close(); return p.stdout.read(32) == want
 def rest(f, left=memoryview(data), short=0):
     while left := left[os.write(f.fileno(), left):]: short += 1
     assert short
+def sent(send):
+    ours, theirs = socket.socketpair(); p = subprocess.Popen("sleep 0.2; md5sum", shell=True, stdin=theirs, stdout=-1)
+    count = send(ours); ours.close(); return count == len(data) and p.stdout.read(32) == want
+def received(receive):
+    ours, theirs = socket.socketpair(); subprocess.Popen("for c in a b c d e; do printf $c; sleep 0.05; done", shell=True, stdout=theirs); theirs.close()
+    return receive(ours) == b"abcd" and receive(ours) == b"e"
+parts = [data[:9], b"", data[9:-70000], data[-70000:-1], data[-1:]]
 def steal():
     while True: signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
 signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
@@ -38,6 +30,8 @@ signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_RE
 			`threading.Thread(target=steal, daemon=True).start(); print(piped(lambda f: os.write(f.fileno(), data)))`,
 			`signal.signal(signal.SIGALRM, lambda *_: 0); print(piped(rest)); signal.setitimer(0, 0)`,
 			`os.mkfifo("named"); p = subprocess.Popen("exec <named; sleep 0.2; md5sum", shell=True, stdout=-1); f = os.open("named", os.O_WRONLY); os.write(f, data); os.close(f); print(p.stdout.read(32) == want)`,
+			`print(piped(lambda f: os.writev(f.fileno(), parts)) and sent(lambda s: s.send(data)) and sent(lambda s: s.sendmsg(parts)))`,
+			`threading.Thread(target=steal, daemon=True).start(); print(received(lambda s: s.recv(4, socket.MSG_WAITALL)) and received(lambda s: s.recvmsg(4, 0, socket.MSG_WAITALL)[0]))`,
 			`print(multiprocessing.Pool(2, maxtasksperchild=1).map(bytes, [data] * 6, 1) == [data] * 6)`,
 			`p = subprocess.Popen(["sleep", "0.2"], stdin=-1); print(os.write(p.stdin.fileno(), data) == 1 << 16)`,
 			`print(bytes(32) not in os.urandom(1 << 26) and len(os.getrandom(1 << 24)) == 1 << 24)`,
@@ -53,16 +47,19 @@ signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_RE
 
 // Were a wait to start anew at each signal, it would never end.
 func TestATimedWaitOutlastsIgnoredSignalsAndEndsAtAHandledOne(t *testing.T) {
-	if runtime.GOARCH != "amd64" {
-		t.Skip("calls are made again only on amd64")
-	}
 	c := acquire(t, newHost(t, Config{}), "ada")
 	needTracing(t, c)
 	out := saidByPython(t, c, `
-import ctypes, errno, select, signal, time
+import ctypes, errno, select, signal, threading, time
 libc, poll, room = ctypes.CDLL(None, use_errno=True), select.epoll(), ctypes.create_string_buffer(128)
 def epoll(ms): return libc.epoll_wait(poll.fileno(), room, 1, ms)
 def signals(ms): return libc.sigtimedwait(room, None, (ctypes.c_long * 2)(ms // 1000, ms % 1000 * 10**6))
+def steal():
+    while busy: signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
+signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+busy, thief = True, threading.Thread(target=steal, daemon=True); thief.start()
+assert epoll(500) == 0
+busy = False; thief.join()
 for handler, ms in (signal.SIG_IGN, 300), (lambda *_: None, 600_000):
     signal.signal(signal.SIGALRM, handler); signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
     for wait in epoll, signals:

@@ -29,6 +29,7 @@ func (h *Host) Tracing() error { return h.guards.tracing }
 func (c *Sandbox) Traces() bool { return c.owner.Tracing() == nil }
 
 // Fencing returns nil if programs are kept from Config.Barred, and otherwise why they are not.
+// One that is not isolated could still have another process of the account connect for it.
 func (h *Host) Fencing() error { return h.guards.fencing }
 
 // tryGuards fails if a fault keeps it from finding out. It needs to know whether sandboxes are isolated.
@@ -41,9 +42,7 @@ func (h *Host) tryGuards(cfg Config) error {
 	} else {
 		trying.Go(func() { g.tracing, tracingErr = tracingTrial.try() })
 	}
-	if h.isolation != nil && len(cfg.Barred) > 0 {
-		g.fencing = errors.New("jobs are not isolated") // they could have any other process of the account connect for them
-	} else if len(cfg.Barred) > 0 {
+	if len(cfg.Barred) > 0 {
 		g.fencing, fencingErr = fencingTrial.try()
 	}
 	trying.Wait()
@@ -167,7 +166,11 @@ func connectToNothing() int {
 // fenceIn raises the fence before the first program, if there is to be one.
 func (k *supervisor) fenceIn(barred fence.Barred) (err error) {
 	if k.fence == nil && len(barred) > 0 {
-		if k.fence, err = fence.Raise(barred, k.Who.account()); err != nil {
+		account := 0
+		if k.Root != "" { // or programs have the pilot's
+			account = k.Who.account()
+		}
+		if k.fence, err = fence.Raise(barred, account); err != nil {
 			return fmt.Errorf("%w: %w", errNoFence, err)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.org/tess/internal/platform/bugtest"
-	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/trace"
 )
 
@@ -41,14 +40,6 @@ except BlockingIOError: print(time.monotonic() - began > 2.9)`)
 	bugtest.Shows(t, out == "True", "2291: the timeout starts anew", out)
 }
 
-func TestTheFenceOfAPilotThatDoesNotIsolate(t *testing.T) {
-	barred, _ := mock(t, "127.0.0.1")
-	h, err := New(Config{Dir: t.TempDir(), NoNamespaces: true, Barred: fence.Barred{barred}})
-	must(t, err)
-	defer h.Close()
-	bugtest.Shows(t, h.Fencing() != nil, "609: its jobs have no fence", h.Fencing())
-}
-
 func TestAMountThatHoldsTheFolderOfAPilotThatHasEnded(t *testing.T) {
 	if !inOwnNamespaces(t) {
 		return
@@ -71,15 +62,4 @@ import os, socket, struct
 server, caller = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX); server.bind("s"); server.listen(); caller.connect("s")
 print(struct.unpack("3i", server.accept()[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0] == os.getpid())`)
 	bugtest.Shows(t, out == "False", "2290: it sees another process as its caller", out)
-}
-
-func TestAShortWriteOnArm64(t *testing.T) {
-	if runtime.GOARCH != "arm64" {
-		t.Skip("the tracer finishes such calls here")
-	}
-	c := acquire(t, newHost(t, Config{}), "ada")
-	needTracing(t, c)
-	_, seen := watched(t, c, `python3 -c 'import os, signal
-signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(0, 0.001, 0.001); os.write(1, bytes(1 << 22))' | { sleep 2; wc; }`)
-	bugtest.Shows(t, seen.Has(trace.Untraceable), "2293: the program is to start again untraced", seen)
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -375,11 +374,11 @@ func TestAWriteThatOnlyTracingCutsShortMustBeFinished(t *testing.T) {
 	traced(t, func(t *testing.T, c *Sandbox) {
 		for write, want := range map[string][]trace.Event{
 			`sys.stdout.buffer.write(data); sys.stdout.flush()`:                                   nil,
-			`os.writev(1, [b"a", data])`:                                                          {trace.Untraceable},
+			`assert os.writev(1, [b"a", data]) == 1 + len(data)`:                                  nil,
 			`rest = memoryview(data)[os.writev(1, [b"a", data]) - 1:]; os.writev(1, [b"", rest])`: nil,
-			`os.writev(1, [data]); os.write(1, b"next")`:                                          {trace.Untraceable},
-			`os.write(1, data) == len(data) or os._exit(1)`:                                       unlessFinished(),
-			`n = os.write(1, data); os.write(1, b"next"); assert n == len(data)`:                  unlessFinished(),
+			`n = os.writev(1, [data]); os.write(1, b"next"); assert n == len(data)`:               nil,
+			`os.write(1, data) == len(data) or os._exit(1)`:                                       nil,
+			`n = os.write(1, data); os.write(1, b"next"); assert n == len(data)`:                  nil,
 			`signal.signal(signal.SIGCHLD, lambda *_: None); os.write(1, data)`:                   nil,
 		} {
 			must(t, c.ClearWork())
@@ -428,18 +427,16 @@ if not os.fork():
 
 func TestASignalThatAProgramIgnoresCutsNoCallShortUnseen(t *testing.T) {
 	traced(t, func(t *testing.T, c *Sandbox) {
-		if _, seen := wokenByAChild(t, c, `theirs.send(b"x"); ours.recv(4, socket.MSG_WAITALL); time.sleep(0.1)`); !seen.isJust(trace.Untraceable) {
-			t.Errorf("after a recv that waits for all, the sandbox saw %v", seen)
+		if out, seen := wokenByAChild(t, c, `theirs.send(b"x"); print(len(ours.recv(4, socket.MSG_WAITALL)))`); out != "4" || len(seen) > 0 {
+			t.Errorf("a recv that waits for all gave %s bytes, and the sandbox saw %v", out, seen)
 		}
+		// The tracer cannot finish these.
 		for _, call := range []string{
-			"ours.send(bytes(1 << 24))", "ours.sendmsg([bytes(1 << 24)])", `theirs.send(b"x"); ours.recvmsg(4, 0, socket.MSG_WAITALL); time.sleep(0.1)`,
+			"os.pwritev(ours.fileno(), [bytes(1 << 24)], -1)", `theirs.send(b"x"); ours.recvmsg(4, 64, socket.MSG_WAITALL); time.sleep(0.1)`,
 		} {
 			if _, seen := wokenByAChild(t, c, call); !seen.isJust(trace.Untraceable) {
 				t.Errorf("after %s, the sandbox saw %v", call, seen)
 			}
-		}
-		if runtime.GOARCH != "amd64" {
-			t.Skip("only on amd64 can a tracer have a call repeated")
 		}
 		if out, seen := wokenByAChild(t, c, `print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1))`); out != "1" || len(seen) > 0 {
 			t.Errorf("epoll_wait gave %s, and the sandbox saw %v", out, seen)
@@ -475,7 +472,7 @@ def steal():
     os.kill(os.getpid(), signal.SIGCHLD)
     while True: signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
 threading.Thread(target=steal, daemon=True).start()
-os.writev(w, [bytes(1 << 20)])`
+os.pwritev(w, [bytes(1 << 20)], -1)`
 	for name, text := range map[string]string{
 		"another thread": "python3 -c '" + stolen + "'",
 		"a full disk":    withMounts(`python3 -c "import os; os.write(1, bytes(1 << 20))" >small/f`),
@@ -505,13 +502,8 @@ def steal():
         for _ in range(1000): signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
 threading.Thread(target=steal, daemon=True).start()
 `
-	for _, read := range []string{
-		`ours.recv(4, socket.MSG_WAITALL)`, `ours.recvmsg(4, 0, socket.MSG_WAITALL)`,
-		`while len(open("/dev/urandom", "rb", 0).read(1 << 24)) in (1 << 24, *range(4096)): pass`,
-	}[:2+len(unlessFinished())] { // where the last is finished, it never comes back short
-		if out, seen := watched(t, c, "python3 -c '"+stolen+read+"'"); !seen.isJust(trace.Untraceable) {
-			t.Errorf("after %s the sandbox saw %v: %s", read, seen, out)
-		}
+	if out, seen := watched(t, c, "python3 -c '"+stolen+"ours.recvmsg(4, 64, socket.MSG_WAITALL)'"); !seen.isJust(trace.Untraceable) {
+		t.Errorf("after a read that cannot be finished, the sandbox saw %v: %s", seen, out)
 	}
 	const sound = `
 import socket, struct

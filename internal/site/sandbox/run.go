@@ -26,6 +26,8 @@ type Command struct {
 
 	// Untraced runs it as on a machine that forbids tracing, so that it can use a debugger.
 	Untraced bool
+	// NoLoans is as in trace.Options.
+	NoLoans bool
 	// Contained says that Args start a container runtime, which starts the program in another root.
 	Contained bool
 	// Until, if set, is when all its processes are stopped, as by SIGSTOP.
@@ -105,7 +107,7 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	if err == nil {
 		run := &launch{
 			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
-			Barred: c.owner.guards.barred, Traced: traced, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
+			Barred: c.owner.guards.barred, Traced: traced, NoLoans: cmd.NoLoans, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
 		}
 		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, given...)
 	}

@@ -97,7 +97,7 @@ func (t *tracer) called(th *thread) bool {
 		}
 	}
 	if th.finishing != nil && t.goesOn(th) {
-		th.call = c
+		th.call = &call{leave: (*tracer).finish}
 	} else if (c.enter == nil || c.enter(t, th)) && c.leave != nil {
 		th.call = c
 	}

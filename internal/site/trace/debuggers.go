@@ -10,9 +10,12 @@ import (
 	"example.org/tess/internal/site/seccomp"
 )
 
-// A thread has one tracer, and under another the filter would fail its calls. So a program that runs a debugger has to be
-// started again, untraced. The exception is one that has crashed, and has gdb print its stack, as ROOT does: to repeat hours
+// A thread has one tracer, and under another the filter would fail its calls. So a program that runs a debugger is ended,
+// and its user must ask for no tracing. The exception is one that has crashed, and has gdb print its stack, as ROOT does: to repeat hours
 // of work for that would be a waste. Its threads are lent to the debugger, and whatever it goes on to write is not to be kept.
+
+// Debugger is the details of an event that one has caused.
+const Debugger = "a debugger"
 
 type debugging struct {
 	crashed map[int]bool // processes that have, and are still there
@@ -40,12 +43,14 @@ func (t *tracer) mayHaveCrashed(th *thread, signal syscall.Signal) {
 // debugs ends a program that is about to start a debugger, unless it has crashed. It reports whether the program goes on.
 func (t *tracer) debugs(*thread) bool {
 	if len(t.crashed) == 0 {
-		t.tell(Untraceable, "a debugger")
+		t.tell(Untraceable, Debugger)
 		t.abandon()
 		return false
 	}
-	t.tell(Lent, "a debugger")
-	t.record(incomplete, "the program has run a debugger")
+	if !t.NoLoans {
+		t.tell(Lent, Debugger)
+		t.record(incomplete, "the program has run a debugger")
+	}
 	return true
 }
 
@@ -58,7 +63,7 @@ func (t *tracer) asksForTracer(th *thread) bool {
 }
 
 func (t *tracer) attaches(th *thread) bool {
-	if target := th.int(1); t.debugs(th) && target != th.id && !t.processOf(th.id).nested && ptrace(unix.PTRACE_INTERRUPT, target, 0, 0) == nil {
+	if target := th.int(1); t.debugs(th) && !t.NoLoans && target != th.id && !t.processOf(th.id).nested && ptrace(unix.PTRACE_INTERRUPT, target, 0, 0) == nil {
 		t.release(target)
 		t.loans[target] = th.id
 	}

@@ -29,16 +29,21 @@ func fileCalls() []call {
 	byName := func(arg uint32) []seccomp.Test {
 		return []seccomp.Test{seccomp.Not(seccomp.Has(arg, unix.AT_EMPTY_PATH))}
 	}
+	random := finisher{list: firstBuffer, due: always, least: atomicWrite + 1, rest: func(first [6]uint64, address, size uint64) (uint64, [6]uint64) {
+		return unix.SYS_GETRANDOM, [6]uint64{address, size, first[2]}
+	}}
 	return []call{
-		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: finishes(1, 0, readsEndlessly, (*tracer).read)},
+		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or((*tracer).read)},
 		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: uses(0)},
-		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: leftUnread(oneBuffer, streamGoesOn(3))},
-		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: leftUnread(messageBuffers, streamGoesOn(2))},
-		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: finishes(0, atomicWrite+1, always, leftUnread(firstBuffer, always))},
-		finished(writing("write pwrite64", oneBuffer)),
-		writing("writev pwritev pwritev2", listedBuffers),
-		writing("sendto", oneBuffer, seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
-		writing("sendmsg", messageBuffers, seccomp.Not(seccomp.Has(2, unix.MSG_DONTWAIT))),
+		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, streamGoesOn(3)))},
+		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, streamGoesOn(2)))},
+		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: random.or(leftUnread(firstBuffer, always))},
+		finished("write pwrite64", writes(oneBuffer)),
+		finished("writev", writes(listedBuffers)),
+		writing("pwritev pwritev2", listedBuffers),
+		finished("sendto", sends(oneBuffer, 3), seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
+		{names: strings.Fields("sendto"), when: []seccomp.Test{seccomp.Is(5, restMark)}},
+		finished("sendmsg", sends(messageBuffers, 2), seccomp.Not(seccomp.Has(2, unix.MSG_DONTWAIT))),
 		{names: strings.Fields("pread64 preadv preadv2 fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
 		{names: strings.Fields("sendfile sendfile64"), leave: uses(0, 1)},
 		{names: strings.Fields("copy_file_range splice"), leave: uses(2, 0)},

@@ -2,8 +2,11 @@ package trace
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
 )
 
 // Where it can, the tracer does not let a program see a call that tracing has cut short. It puts the thread back before
@@ -12,36 +15,82 @@ import (
 
 // A finishing is such a call.
 type finishing struct {
+	how       finisher
 	registers registers // as the call's first part left them
-	buffer    int       // which argument is the address, before the size
-	address   uint64
-	size      uint64
+	first     [6]uint64 // its arguments
+	buffers   []uint64  // each address, and then its size
 	done      uint64
-	entered   bool // the thread is in the call again
+	next      [6]uint64 // the arguments of the call that goes on
+	entered   bool      // the thread is in that call
 }
 
-// finishes wraps what follows a call with one buffer. due reports whether a short one was meant to be whole.
-// The filter passes some calls by if they are for less than least bytes, so those repeat some.
-func finishes(buffer int, least uint64, due func(*thread) bool, otherwise func(*tracer, *thread, int64)) func(*tracer, *thread, int64) {
+// A finisher says how a kind of call goes on.
+type finisher struct {
+	list buffers
+	// due reports whether a short one was meant to be whole.
+	due func(*thread) bool
+	// rest returns the call for one buffer, given the first one's arguments. The filter must stop at it.
+	rest func(first [6]uint64, address, size uint64) (number uint64, args [6]uint64)
+	// The filter passes some calls by if they are for less than least bytes, so those repeat some.
+	least uint64
+}
+
+// restBy is for a call that takes a file and a buffer.
+func restBy(number uint64) func([6]uint64, uint64, uint64) (uint64, [6]uint64) {
+	return func(first [6]uint64, address, size uint64) (uint64, [6]uint64) {
+		return number, [6]uint64{first[0], address, size}
+	}
+}
+
+func writes(list buffers) finisher {
+	return finisher{list: list, due: waitsForItsReader, rest: restBy(unix.SYS_WRITE)}
+}
+
+// restMark has the filter stop at the rest of a send, however small. It is the length of an address that is not given.
+const restMark = 0x7e55
+
+// sends and receives are for calls whose flags are in the given argument.
+func sends(list buffers, flags int) finisher {
+	return finisher{list: list, due: waitsForItsReader, rest: func(first [6]uint64, address, size uint64) (uint64, [6]uint64) {
+		return unix.SYS_SENDTO, [6]uint64{first[0], address, size, first[flags]&^(unix.MSG_ZEROCOPY|unix.MSG_FASTOPEN) | unix.MSG_NOSIGNAL, 0, restMark}
+	}}
+}
+
+func receives(list buffers, flags int, due func(*thread) bool) finisher {
+	return finisher{list: list, due: due, rest: func(first [6]uint64, address, size uint64) (uint64, [6]uint64) {
+		return unix.SYS_RECVFROM, [6]uint64{first[0], address, size, first[flags]}
+	}}
+}
+
+// or returns what follows a call, given what follows one that needs no finishing, or can have none.
+func (how finisher) or(otherwise func(*tracer, *thread, int64)) func(*tracer, *thread, int64) {
 	return func(t *tracer, th *thread, result int64) {
-		f := th.finishing
-		if f == nil {
-			if result <= 0 || uint64(result) >= th.args[buffer+1] || th.narrow || !due(th) {
-				otherwise(t, th, result)
-				return
-			}
-			if f = (&finishing{buffer: buffer, address: th.args[buffer], size: th.args[buffer+1]}); !f.registers.save(th) {
-				otherwise(t, th, result)
-				return
-			}
-		}
-		th.finishing, f.entered, f.done = f, false, f.done+uint64(max(result, 0))
-		if f.done == f.size || result <= 0 && !isRestart(result) { // after some bytes, a call keeps its error for the next
-			th.endFinishing()
+		var saved registers
+		if result <= 0 || th.narrow || how.list.after(th, uint64(result)) == 0 || !how.due(th) || !saved.save(th) {
+			otherwise(t, th, result)
 			return
 		}
-		f.done = min(f.done, f.size-least)
-		f.registers.callAgain(th, f.buffer, f.address+f.done, f.size-f.done)
+		th.finishing = &finishing{how: how, registers: saved, first: th.args, buffers: slices.Clone(how.list(th))}
+		t.finish(th, result)
+	}
+}
+
+// finish follows each part of a call that is being finished.
+func (*tracer) finish(th *thread, result int64) {
+	f := th.finishing
+	f.entered, f.done = false, f.done+uint64(max(result, 0))
+	address, size := bufferAfter(f.buffers, f.done)
+	again := f.how.least - min(size, f.how.least)
+	number, next := f.how.rest(f.first, address-again, size+again)
+	switch interrupted := isRestart(result) || result == -int64(unix.EINTR); {
+	case size > 0 && (result > 0 || interrupted):
+		f.done, f.next = f.done-again, next
+		f.registers.callAgain(th, number, next)
+	case result < 0 && number == unix.SYS_RECVFROM: // a socket tells its error once, and the next read would seem to be at its end
+		f.done = uint64(result)
+		th.endFinishing()
+	default: // after some bytes, a call keeps its error for the next
+		th.endFinishing()
 	}
 }
 
@@ -49,7 +98,7 @@ func finishes(buffer int, least uint64, due func(*thread) bool, otherwise func(*
 // it has got a handler at the last moment, and the first call's count is then lost.
 func (t *tracer) goesOn(th *thread) bool {
 	f := th.finishing
-	if f.entered = th.args[f.buffer] == f.address+f.done && th.args[f.buffer+1] == f.size-f.done; !f.entered {
+	if f.entered = th.args == f.next; !f.entered {
 		th.finishing = nil
 		t.droppedRemainder()
 	}
@@ -76,8 +125,15 @@ func readsEndlessly(th *thread) bool {
 	return th.args[2] > atomicWrite && isEndless(th.file(th.int(0)))
 }
 
-// finished is for a call of writing's that has one buffer.
-func finished(c call) call {
-	c.leave = finishes(1, 0, waitsForItsReader, c.leave)
+// plainMessage reports whether a recvmsg asks for bytes alone, from a stream that goes on.
+func plainMessage(th *thread) bool {
+	header := th.words(th.args[1], 5)
+	return len(header) == 5 && header[4] == 0 && streamGoesOn(2)(th)
+}
+
+// finished is writing, for a call that can be.
+func finished(names string, how finisher, when ...seccomp.Test) call {
+	c := writing(names, how.list, when...)
+	c.leave = how.or(c.leave)
 	return c
 }

@@ -1,29 +1,18 @@
 package trace
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 const wideCode = 0x33 // __USER_CS
 
 // repeatCall has the kernel make a call again that has given EINTR, unless a handler runs first.
 // The thread is stopped at a signal.
 func repeatCall(th *thread) {
-	const restartUnlessHandled = 514 // ERESTARTNOHAND
 	var regs unix.PtraceRegs
-	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) != nil || regs.Cs != wideCode || int64(regs.Rax) != -int64(unix.EINTR) {
+	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) != nil || regs.Cs != wideCode || int64(regs.Rax) != -int64(unix.EINTR) || isTimed(&regs) {
 		return
 	}
-	if isTimed(&regs) {
-		w := &th.wait
-		if w.again = !w.deadline.IsZero() && w.args == [...]uint64{regs.Rdi, regs.Rsi, regs.Rdx, regs.R10, regs.R8, regs.R9}; !w.again {
-			return
-		}
-	}
 	if call := int64(regs.Orig_rax); call >= 0 && call != unix.SYS_CLOSE && call != unix.SYS_CONNECT { // those two have had their effect
-		regs.Rax = ^uint64(restartUnlessHandled - 1)
+		regs.Rax = restartUnlessHandled
 		_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &regs)
 	}
 }
@@ -55,17 +44,12 @@ func setArgument(th *thread, arg int, value uint64) {
 	}
 }
 
-// pushTime returns the address of a timespec, which it puts just below what a stopped thread may be using of its stack.
-// It returns zero if there is no room.
-func pushTime(th *thread, d time.Duration) uint64 {
-	const redZone, word = 128, 8
-	var regs unix.PtraceRegs
-	_ = fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) // or the rest fails too
-	at := uintptr(regs.Rsp) - redZone - 2*word
-	if ptrace(unix.PTRACE_POKEDATA, th.id, at, uintptr(d/time.Second)) != nil || ptrace(unix.PTRACE_POKEDATA, th.id, at+word, uintptr(d%time.Second)) != nil {
-		return 0
+// setResult changes that of a call which has just returned.
+func setResult(th *thread, value uint64) {
+	var now registers
+	if now.save(th) {
+		now.giveResult(th, value)
 	}
-	return uint64(at)
 }
 
 // registers are those of a thread whose call has returned.
@@ -75,12 +59,14 @@ func (r *registers) save(th *thread) bool {
 	return fetch(unix.PTRACE_GETREGS, th.id, 0, r) == nil && r.Cs == wideCode
 }
 
-// callAgain has the thread make the call once more, with another address and size from the given argument on.
-func (r *registers) callAgain(th *thread, buffer int, address, size uint64) {
+func (r *registers) stack() uint64 { return r.Rsp }
+
+// callAgain has the thread make another call from the same place.
+func (r *registers) callAgain(th *thread, number uint64, args [6]uint64) {
 	const instruction = 2 // the length of syscall
 	next := *r
-	args := []*uint64{&next.Rdi, &next.Rsi, &next.Rdx}
-	next.Rax, next.Rip, *args[buffer], *args[buffer+1] = r.Orig_rax, r.Rip-instruction, address, size
+	next.Rax, next.Rip = number, r.Rip-instruction
+	next.Rdi, next.Rsi, next.Rdx, next.R10, next.R8, next.R9 = args[0], args[1], args[2], args[3], args[4], args[5]
 	_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &next) // it may have been killed
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // The kernel wakes a traced thread even for a signal that it ignores, such as SIGCHLD, or that the tracer will keep from it.
-// A large write to a pipe then comes back short. Unless the tracer finishes it, a program that does not write the rest is started again untraced.
+// A large write to a pipe then comes back short. Unless the tracer finishes it, a program that does not write the rest is ended.
 // So is one whose read was meant to be whole. A call that gives EINTR is made again.
 
 // atomicWrite is the most that a pipe takes whole or not at all.
@@ -63,13 +63,19 @@ func (th *thread) words(address, count uint64) (words []uint64) {
 
 // after returns where a call's bytes go on after so many, or zero if it has no more.
 func (list buffers) after(th *thread, count uint64) uint64 {
-	for left := list(th); len(left) >= 2; left = left[2:] {
+	address, _ := bufferAfter(list(th), count)
+	return address
+}
+
+// bufferAfter returns what is left of the buffer in which they do.
+func bufferAfter(left []uint64, count uint64) (address, size uint64) {
+	for ; len(left) >= 2; left = left[2:] {
 		if count < left[1] {
-			return left[0] + count
+			return left[0] + count, left[1] - count
 		}
 		count -= left[1]
 	}
-	return 0
+	return 0, 0
 }
 
 // writing is for calls that write to the file in their first argument.
@@ -174,6 +180,6 @@ func (th *thread) catches(signal syscall.Signal) bool {
 }
 
 func (t *tracer) droppedRemainder() {
-	t.tell(Untraceable, "a call that was cut short")
+	t.tell(Untraceable, "a read or write that came back short")
 	t.abandon()
 }

@@ -48,6 +48,8 @@ type Options struct {
 	Opened func(path string)
 	// Shared says that the program has no namespaces. Its System V objects are then removed when it has ended.
 	Shared bool
+	// NoLoans keeps a debugger from a process that has crashed, which then stays traced.
+	NoLoans bool
 	// Disk, if not zero, is what it may write. To be refused more room than that is no fault of the machine's.
 	Disk int64
 }

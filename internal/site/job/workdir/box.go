@@ -41,8 +41,8 @@ type Box struct {
 	Sent Sent
 	// Seen tells what has happened in it, and SeenOfProgram what has since NewProgram.
 	Seen, SeenOfProgram func() sandbox.Seen
-	// Untraced is set if its programs use a debugger.
-	Untraced bool
+	// Untraced and NoLoans hold for each of its commands.
+	Untraced, NoLoans bool
 	// Used is set while it holds what an earlier step of a program that stays up has left.
 	Used bool
 
@@ -76,7 +76,7 @@ func (b *Box) Signalled() bool { return b.Seen().Has(trace.Signalled) }
 
 // Run is the sandbox's.
 func (b *Box) Run(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
-	cmd.Untraced = b.Untraced
+	cmd.Untraced, cmd.NoLoans = b.Untraced, b.NoLoans
 	return b.Sandbox.Run(ctx, cmd)
 }
 
