@@ -96,9 +96,11 @@ func TestADrainChecksACopyAgainstItsChecksum(t *testing.T) {
 	g.addOrigin("later", later)
 	g.Run("admin", "node", "drain", "origin-0")
 	g.awaitProblem("the same bytes")
+	g.refuses("stop it first", "admin", "node", "remove", "origin-0")
 	g.Write(later, "run/f", []byte("good"))
 	g.Write(g.Archive, "run/f", []byte("goof"))
 	g.awaitProblem("")
+	g.Run("admin", "node", "remove", "origin-0")
 }
 
 func TestADrainWaitsForADiskThatIsAway(t *testing.T) {

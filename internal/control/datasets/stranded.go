@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -87,6 +88,20 @@ func (s *Stranded) Problem(ctx context.Context, nodes []*api.NodeState) string {
 	case <-time.After(strandedHold):
 	}
 	return "the leader is still looking for files that are only at the origins " + wanted.leaving
+}
+
+// MayRemove refuses the removal of an origin that still answers, unless the others have its files. One that is down may be lost for good.
+func (s *Stranded) MayRemove(ctx context.Context, nodes []*api.NodeState, name string) error {
+	i := slices.IndexFunc(nodes, func(n *api.NodeState) bool { return n.GetNode().GetName() == name && n.GetUp() })
+	if i < 0 {
+		return nil
+	}
+	leaver := proto.CloneOf(nodes[i])
+	leaver.Node.Draining = true
+	if problem := s.Problem(ctx, slices.Replace(slices.Clone(nodes), i, i+1, leaver)); problem != "" {
+		return fmt.Errorf("%s. Drain %s and wait for `tess grid --check` to pass, or to give such files up, stop it first", problem, name)
+	}
+	return nil
 }
 
 // searchFor starts a search, unless a recent one was about the same origins. It returns the one to report.

@@ -130,6 +130,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &datasets.Stranded{Service: users.Datasets}
+	members.MayRemoveOrigin = stranded.MayRemove
 	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem, tail: tail, logged: m, disk: users.Disk, panics: &crash.Record{Log: n.Log}}
 	path, h = api.NewOverviewHandler(view, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)

@@ -115,6 +115,11 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 			return nil, err
 		}
 	}
+	if removing && target.Role == api.Role_ROLE_ORIGIN && s.MayRemoveOrigin != nil {
+		if err := s.MayRemoveOrigin(ctx, s.Nodes(), req.Name); err != nil {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+	}
 	// A matchmaker leaves the group and then the directory, and an earlier try may have ended between the two.
 	if removing && slices.ContainsFunc(s.log.Status().Members, func(m replica.Member) bool { return m.Name == req.Name }) {
 		if err := s.log.Remove(ctx, req.Name); err != nil {

@@ -31,6 +31,8 @@ type Service struct {
 
 	// MayRemoveStore, if set, must agree before a store is removed. Its errors are Connect errors.
 	MayRemoveStore func(ctx context.Context, name string) error
+	// MayRemoveOrigin, if set, must agree before an origin is removed.
+	MayRemoveOrigin func(ctx context.Context, nodes []*api.NodeState, name string) error
 	// MayMoveDestination, if set, must agree before a destination gets another url.
 	MayMoveDestination func(ctx context.Context, from, to *api.Destination) error
 
