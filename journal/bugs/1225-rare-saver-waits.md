@@ -6,9 +6,9 @@
 
 **Cause.** The wait was cut to 20 leases only for jobs that cannot save at all.
 
-**Fix.** Both waits have the same bound. While any running steady machine fits the job, it still waits for that.
+**Fix.** It gives up on a factory that has had no steady pilot for 60 leases. A first fix made that 20, which [weakened P6](3611-avoidable-exceptions.md). While any running steady machine fits the job, it still waits for that.
 
-**Test.** `TestAJobOfLongStepsWaitsNoLongerForPendingSteadyPilots`. An older test that demanded the long wait now demands 20 leases.
+**Test.** `TestAJobOfLongStepsGivesUpOnAFactoryThatStartsNothingForAnHour`. An older test that demanded the long wait now demands 60 leases.
 
 **Later.** That left such a job on the reclaimable machine for good, which weakened P6. It now gets a steady machine once one is idle, as a job that cannot save does: by a race, or by a move if it saves when it is asked
 (`TestAJobOfRareSavesTakesASteadyMachineOnceOneIsIdle`, `TestARacerOfLongStepsGoesOnAloneOnASteadyMachine`).

@@ -87,13 +87,13 @@ func TestAStragglerThatCannotSaveIsRacedOnASteadyMachineFirst(t *testing.T) {
 	}
 }
 
-func TestAJobOfLongStepsWaitsNoLongerForPendingSteadyPilots(t *testing.T) {
+func TestAJobOfLongStepsGivesUpOnAFactoryThatStartsNothingForAnHour(t *testing.T) {
 	g, job := newRig(t, Config{}), Job{Saves: true, Estimate: 36_000, Steps: 5, End: 5, CutFrom: 1, Share: 1}
 	g.SetSupply("f", steadyCore(), 10)
 	g.join(spotCore())
 	g.submit(Task{User: "u", Saving: Saving{ByStep: true}}, job)
-	for leases := range 25 {
-		if g.match(); len(g.running) > 0 && leases < 20 {
+	for leases := range 65 {
+		if g.match(); len(g.running) > 0 && leases < 60 {
 			t.Fatalf("it took a reclaimable machine after %d leases", leases)
 		}
 		g.Advance(g.state.Now + lease)
@@ -124,7 +124,7 @@ func TestAJobThatGaveUpWaitingMovesBeforeItsFirstSave(t *testing.T) {
 	g.SetSupply("f", steadyCore(), 10)
 	g.join(spotCore())
 	g.submit(Task{User: "u", Saving: Saving{Every: 7200}}, Job{Saves: true, Estimate: 36_000})
-	for range 25 {
+	for range 65 {
 		g.remedies(lease)
 	}
 	g.join(steadyCore())

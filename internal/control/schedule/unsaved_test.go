@@ -120,17 +120,23 @@ func TestALongJobLeavesTheOnlySteadyMachineIfItFailedThere(t *testing.T) {
 	}
 }
 
-func TestAJobOfRareSavesWaitsForAFactorysSteadyPilotsOnlyTwentyLeases(t *testing.T) {
-	g := newRig(t, Config{})
-	g.SetSupply("f", Machine{Resources: Resources{Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, Region: "a"}, 10)
-	spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
-	task, began := g.submit(Task{User: "u", Saving: Saving{Every: 7200}}, Job{Saves: true, Estimate: 7200}), g.state.Now
-	for g.state.Now < began+20*lease {
-		g.expect()
-		g.Advance(g.state.Now + lease)
+func TestAJobOfRareSavesOutwaitsASlowBatchQueue(t *testing.T) {
+	for _, comes := range []bool{true, false} {
+		g := newRig(t, Config{})
+		g.SetSupply("f", steadyCore(), 10)
+		pilot := g.join(spotCore())
+		task, began := g.submit(Task{User: "u", Saving: Saving{Every: 7200}}, Job{Saves: true, Estimate: 7200}), g.state.Now
+		for g.state.Now < began+59*lease {
+			g.expect()
+			g.Advance(g.state.Now + lease)
+		}
+		if comes {
+			pilot = g.join(steadyCore())
+		} else {
+			g.Advance(began + 62*lease)
+		}
+		g.expect([2]uint64{task, pilot})
 	}
-	g.Advance(began + 22*lease)
-	g.expect([2]uint64{task, spot})
 }
 
 func TestJobsDoNotWaitBesideIdleSlotsForOneBusySteadySlotElsewhere(t *testing.T) {

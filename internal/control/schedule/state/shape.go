@@ -220,7 +220,8 @@ func (s *Grid) Feedable(j *Job, r *Region) bool {
 }
 
 // A factory's steady pilots may never start. A job counts on them for its own length, and at least supplyLeases.
-// It leaves other machines idle for only pendingLeases. After that a reclaim costs it one save, or if it cannot save, it is raced once they come.
+// One that cannot save leaves other machines idle for only pendingLeases, since it can be raced once they come.
+// Any other waits for as long as the grid has such machines, which it does not once none has been seen for supplyLeases.
 const (
 	supplyLeases  = 60
 	pendingLeases = 20
@@ -228,20 +229,24 @@ const (
 
 // FitsSteady reports whether r, or any region if it is nil, has or could start a machine for j that is never reclaimed.
 func (s *Grid) FitsSteady(j *Job, r *Region) bool {
-	return fitsSteady(s, j, r, true)
+	return fitsSteady(s, j, r, Never)
 }
 
 // AwaitsSteady reports whether such a machine is likely enough for j to wait beside idle reclaimable ones.
 func AwaitsSteady(s *Grid, j *Job) bool {
-	return fitsSteady(s, j, nil, false)
+	if j.Saves {
+		return fitsSteady(s, j, nil, supplyLeases*s.Config.Lease)
+	}
+	return fitsSteady(s, j, nil, pendingLeases*s.Config.Lease)
 }
 
-func fitsSteady(s *Grid, j *Job, r *Region, patient bool) bool {
+// fitsSteady does not count on a factory that has had no pilot for so long, while j waited.
+func fitsSteady(s *Grid, j *Job, r *Region, patience float64) bool {
 	return j.Class.AnyShape(r, func(sh *Shape) bool {
 		switch {
 		case sh.Site != nil, !sh.HasRoom(j), !sh.HasTime(j, s.Now), !s.Feedable(j, sh.Region):
 			return false
-		case !patient && s.Now-max(j.Entered, sh.emptied) >= pendingLeases*s.Config.Lease:
+		case (sh.Pilots == 0 || !j.Saves) && s.Now-max(j.Entered, sh.emptied) >= patience:
 		case sh.Potential > 0 && s.Now-j.Entered < max(float64(j.Length), supplyLeases*s.Config.Lease):
 			return true
 		}
