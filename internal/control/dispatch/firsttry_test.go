@@ -5,7 +5,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestAJobThatNeedsThriceItsTimeOutlivesAMachineThatHangs(t *testing.T) {
@@ -20,6 +19,14 @@ func TestAJobThatNeedsThriceItsTimeOutlivesAMachineThatHangs(t *testing.T) {
 	hanging.endWith(first, api.Outcome_OUTCOME_OUT_OF_TIME)
 	sound.endWith(sound.take(), api.Outcome_OUTCOME_OUT_OF_TIME)     // with twice its time
 	hanging.endWith(hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME) // with enough
-	j := g.job(task)
-	bugtest.Shows(t, j.State == queue.Failed, "1643: it fails, and never had enough time on the sound machine", j.State)
+	if j := g.job(task); j.State == queue.Failed {
+		t.Fatal("it fails, and never had enough time on the sound machine")
+	}
+	last := sound.take()
+	if raises := g.job(task).History.GetTimeRaises(); raises != 2 {
+		t.Errorf("its time was doubled %d times, want 2", raises)
+	}
+	if sound.endWith(last, api.Outcome_OUTCOME_OUT_OF_TIME); g.job(task).State != queue.Failed {
+		t.Error("a job that hangs everywhere goes on")
+	}
 }

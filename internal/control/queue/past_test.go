@@ -125,7 +125,8 @@ func TestALastTryIsSparedOnlyIfItsMachineMayHaveHung(t *testing.T) {
 		"at the same step":      {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), spared, ranOut("b", 2)}, false},
 		"it has another try":    {1, []*api.Attempt{failedAt("a", 2), ranOut("b", 2)}, false},
 		"it got further":        {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), ranOut("b", 3)}, false},
-		"it ran out everywhere": {2, []*api.Attempt{ranOut("a", 2), ranOut("b", 2), ranOut("a", 2)}, false},
+		"it had less elsewhere": {2, []*api.Attempt{ranOut("a", 2), ranOut("b", 2), ranOut("a", 2)}, true},
+		"it ran out everywhere": {2, []*api.Attempt{ranOut("b", 2), ranOut("a", 2), spared, ranOut("a", 2)}, false},
 		"on the only machine":   {2, []*api.Attempt{failedAt("b", 2), ranOut("b", 2), ranOut("b", 2)}, false},
 		"its program fails":     {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), failedAt("b", 2)}, false},
 	} {

@@ -71,7 +71,7 @@ func (p *Past) faultsSinceSave() (faults int) {
 }
 
 // spares reports whether running out of time would fail the job for what may be a machine that hangs its jobs. That is
-// a last try, with no new step finished, of a job that has failed on another machine in good time.
+// a last try, with no new step finished, of a job that has had a try on another machine. That one failed, or had less to run with.
 func (p *Past) spares(r *api.Report) bool {
 	here, step := p.attempt(r.GetId()), r.GetUsage().GetNextStep()
 	if here == nil || p.Tries < Tries-1 || p.HardTime {
@@ -86,7 +86,7 @@ func (p *Past) spares(r *api.Report) bool {
 	}
 	elsewhere := p.apartFrom(here)
 	return spared < rules[api.Cause_CAUSE_SPARED].times && step <= began && slices.ContainsFunc(p.Job, func(a *api.Attempt) bool {
-		return programFailed(a) && CauseOf(a) != api.Cause_CAUSE_SPARED && elsewhere(a)
+		return (programFailed(a) || ruleOf(a).job == aTry) && CauseOf(a) != api.Cause_CAUSE_SPARED && elsewhere(a)
 	})
 }
 
