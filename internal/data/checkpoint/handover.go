@@ -144,11 +144,11 @@ func forEach(all []saved, send func(saved) error) error {
 	return sending.Wait()
 }
 
-// handToStores has two stores hold v. One is enough while a peer answers for another copy, which a draining cache cannot count on.
+// handToStores has two stores hold v. One is enough while a peer answers for another copy, which a draining server cannot count on.
 func (s *service) handToStores(ctx context.Context, client *liveness.Client, sh shelf, v saved) error {
 	stores := slices.DeleteFunc(placement.AtCentre(s.node.Directory()), func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
 	least := 1
-	if s.role == api.Role_ROLE_CACHE && s.draining() {
+	if s.draining() {
 		least = copies
 	}
 	err := s.copyTo(ctx, client, stores, least, copies, sh, v)
@@ -158,7 +158,7 @@ func (s *service) handToStores(ctx context.Context, client *liveness.Client, sh 
 	return err
 }
 
-// copyTo gives v to the servers until enough of them have it. It fails if none then has it, or fewer than least while another might yet.
+// copyTo gives v to the servers until enough of them have it. It fails if none then has it, or fewer than least while there is another.
 // A save that is damaged or gone has nothing left to lose.
 func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers []*api.Node, least, enough int, sh shelf, v saved) error {
 	patience, holders, failures := liveness.Patience(s.node.Directory().Lease()), 0, []error(nil)
@@ -177,7 +177,6 @@ func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers [
 			return nil
 		}
 	}
-	able := len(servers)
 	for _, req := range lacking {
 		switch err := sh.upload(ctx, client, req, v, patience); {
 		case err == nil:
@@ -185,9 +184,6 @@ func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers [
 		case errors.Is(err, fs.ErrNotExist) || liveness.Status(err) == http.StatusUnprocessableEntity:
 			return nil
 		default:
-			if liveness.Status(err) == http.StatusRequestEntityTooLarge {
-				able--
-			}
 			failures = append(failures, fmt.Errorf("%s: %w", req.Name, err))
 		}
 		if holders == enough {
@@ -197,7 +193,7 @@ func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers [
 	switch {
 	case holders == 0:
 		return errors.Join(errors.New("no server took it"), errors.Join(failures...))
-	case holders < min(least, able):
+	case holders < min(least, len(servers)):
 		return errors.Join(errors.New("no second server took it"), errors.Join(failures...))
 	}
 	return nil
