@@ -92,7 +92,7 @@ func TestALongJobWhoseSavesAreTooLargeLeavesAReclaimableMachineAndSaysSo(t *test
 	g.Eventually("the check passes", func() bool { return checkPasses(g) })
 
 	task := g.Run("submit", "--count", "2", "--estimate", "5h", "--checkpoint", "state", "--save-every", "10s", "--", "sh", "-c",
-		`trap 'head -c 24000000 /dev/urandom >state; exit 85' TERM; sleep 600 & wait`)
+		`trap 'head -c 48000000 /dev/urandom >state; exit 85' TERM; sleep 600 & wait`)
 	g.Eventually("one job waits for the steady machine, where the other goes on", func() bool {
 		_, said, _ := g.Try("status", task)
 		why := g.Run("why", task)

@@ -8,3 +8,5 @@
 **Cost.** Such saves cross the link twice at every interval, outside the 3% for spare copies. Not measured.
 **Later.** A job whose save was over a twentieth of every store stayed on its reclaimable machine, and only `tess why TASK.JOB` said so. If it would be kept to steady machines as one that cannot save, it is now stopped at that first save and waits for one. `status` and `why TASK` count such jobs (`TestALongJobWhoseSavesAreTooLargeLeavesAReclaimableMachineAndSaysSo`). That costs it one interval, and the wait.
 **Last.** Such a save now borrows from a store's free room, beside the other saves' share (`TestAnOutsizeSaveBorrowsSpareRoomAndLeavesOthersTheirs`). On an empty store that moves the limit from 5% to 22%. Outputs keep half of what was free, and a save that was kept is not dropped for them. The case resumes at the tick that it had reached.
+**Then.** The room for a save's successor had been taken out of the saves' half, and a disk's free room counted each save twice. The successor now borrows the other half while it arrives, which moves the limit to 45% (`TestASaveOfTwoFifthsOfAStoreIsKeptAndReplaced`).
+Two larger saves do not fit beside the store's last tenth, so one could be replaced only by deleting it first. Those are the saves that P6 calls too large for any server.

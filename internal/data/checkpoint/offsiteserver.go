@@ -28,10 +28,10 @@ func (space Space) Reserve(int64) error {
 	return nil
 }
 
-// spare is half of what new outputs could take before that tenth.
+// spare is what new outputs could take before that tenth.
 func (space Space) spare() int64 {
 	used, free := space()
-	return (free - (used+free)/10) / 2
+	return free - (used+free)/10
 }
 
 // Release has nothing to give back, since the space is measured.

@@ -10,7 +10,7 @@ import (
 func TestAnOutsizeSaveBorrowsSpareRoomAndLeavesOthersTheirs(t *testing.T) {
 	used := int64(0)
 	space := Space(func() (int64, int64) { return used, 10*limit - used })
-	v, outsize := newSaveDir(t.TempDir(), limit, space), parceltest.Files{"state": make([]byte, 2*limit)}
+	v, outsize := newSaveDir(t.TempDir(), limit, space), parceltest.Files{"state": make([]byte, 4*limit)}
 	v.spare, v.keepsLast = space.spare, true
 	for serial := range uint64(3) {
 		if err := errors.Join(keep(t, v, 0, serial, outsize), keep(t, v, 1, serial, state(attempt(1, 1), serial))); err != nil {
@@ -27,5 +27,22 @@ func TestAnOutsizeSaveBorrowsSpareRoomAndLeavesOthersTheirs(t *testing.T) {
 	v.discard(job{task: 1}, 1)
 	if v.discard(job{task: 1, job: 1}, 1); v.usedBytes() != 0 {
 		t.Errorf("%d bytes are left", v.usedBytes())
+	}
+}
+
+func TestASaveOfTwoFifthsOfAStoreIsKeptAndReplaced(t *testing.T) {
+	for _, measured := range []int64{0, 1} { // a disk's free room is less by the saves, and that under a --size is not
+		var v *saveDir
+		space := Space(func() (int64, int64) { return 0, 10*limit - measured*v.usedBytes() })
+		v = newSaveDir(t.TempDir(), limit, space)
+		v.spare, v.keepsLast = space.spare, true
+		for serial := range uint64(3) {
+			if err := keep(t, v, 0, serial, parceltest.Files{"state": make([]byte, 4*limit+serial)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := keep(t, v, 0, 3, parceltest.Files{"state": make([]byte, 46*limit/10)}); !errors.Is(err, errPastLimit) {
+			t.Errorf("one that could not be replaced in its turn: %v", err)
+		}
 	}
 }

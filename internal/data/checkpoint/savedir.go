@@ -68,7 +68,7 @@ type saveDir struct {
 	limit  int64
 	sync   func(*os.File) error
 	rename func(from, to string) error // durably
-	// spare, if set, is what saves of over half the limit may take together, beside it.
+	// spare, if set, is the free room from which saves of over half the limit may borrow.
 	spare func() int64
 	// keepsLast keeps a job's last save from giving way before it has been handed over.
 	keepsLast bool
@@ -243,21 +243,30 @@ func (v *saveDir) reserve(room Room, j job, size, margin int64, stale time.Time)
 	return err
 }
 
-// reserveOutsize leaves a job's first save room for the one that will replace it.
+// mostOutsize is the largest save that j may now keep in so much spare room. Such saves take at most half of it once each has
+// replaced the one before, so there is room for their successors and for outputs. It needs v.mu.
+func (v *saveDir) mostOutsize(j job, spare int64) int64 {
+	var replaced int64
+	if all := v.jobs[j]; len(all) > 0 && all[len(all)-1].size > v.limit/2 {
+		replaced = all[len(all)-1].size
+	}
+	// The room that is measured on a disk is less by the saves, and that under a --size is not.
+	const spareLimits = 9 // in an empty store
+	return min(spare, min((spare-v.outsize)/2, spareLimits*v.limit/2-v.outsize)+replaced)
+}
+
 func (v *saveDir) reserveOutsize(j job, size int64) error {
-	var most int64
+	var spare int64
 	if v.spare != nil {
-		most = v.spare()
+		spare = v.spare()
 	}
 	v.mu.Lock()
 	defer v.unlock()
-	for len(v.jobs[j]) > 1 && v.outsize+size > most && size <= most {
+	for len(v.jobs[j]) > 1 && size > v.mostOutsize(j, spare) && size <= spare+v.outsize {
+		spare += v.jobs[j][0].size
 		v.remove(v.jobs[j][0])
 	}
-	if most -= v.outsize; v.jobs[j] == nil {
-		most /= 2
-	}
-	if size > most {
+	if most := v.mostOutsize(j, spare); size > most {
 		v.crowded.CompareAndSwap(false, v.outsize > 0) // some may be of jobs that have ended
 		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, which grows with its --size", size, errPastLimit, max(most, v.limit/2))
 	}
