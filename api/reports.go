@@ -51,5 +51,10 @@ func (u *Usage) Fit() {
 
 // AsUpload lists the attempt of a report that must wait, so that the leader does not take it for lost.
 func (r *Report) AsUpload() *Held {
-	return &Held{Id: r.GetId(), Phase: Held_PHASE_UPLOADING, Usage: r.GetUsage()}
+	usage := r.GetUsage()
+	if len(usage.GetReused()) > 0 { // which may be why the report is too large to send
+		usage = proto.CloneOf(usage)
+		usage.Reused = nil
+	}
+	return &Held{Id: r.GetId(), Phase: Held_PHASE_UPLOADING, Usage: usage}
 }

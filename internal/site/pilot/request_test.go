@@ -31,3 +31,16 @@ func TestAStrayByteFromOneJobKeepsNoOtherJobsReportBack(t *testing.T) {
 		t.Errorf("%v: %v", req, err)
 	}
 }
+
+func TestLongListsOfReusedStepsDoNotKeepARequestTooLarge(t *testing.T) {
+	usage, req := &api.Usage{}, &api.SyncRequest{}
+	for job := range uint32(10_000) {
+		usage.Reused = append(usage.Reused, &api.Reused{Task: 1 << 20, Job: job})
+	}
+	for job := range uint32(32) {
+		req.Reports = append(req.Reports, &api.Report{Id: &api.AttemptID{Job: job}, Usage: usage})
+	}
+	if req = fit(req); proto.Size(req) > relayconn.MaxRequest || len(req.Reports) == 0 || len(req.Reports[0].GetUsage().GetReused()) != 10_000 {
+		t.Errorf("the request has %d bytes and %d reports", proto.Size(req), len(req.Reports))
+	}
+}
