@@ -122,6 +122,34 @@ class Beside(Size):
     def run(self):
         self.output()[1].dump(1)
 
+class Appends(Size):
+    def output(self):
+        return law.LocalDirectoryTarget("$STORE/all"), super().output()
+    def run(self):
+        (folder := self.output()[0]).touch()
+        with open(folder.abspath + "/yields", "a") as yields, open(folder.abspath + "/last", "w") as last:
+            yields.write(str(self.branch)), last.write(str(self.branch))
+        self.output()[1].dump(1)
+
+class Plain(luigi.Task):
+    def output(self):
+        return luigi.LocalTarget(os.environ["STORE"] + "/raw/a")
+
+class Relinked(Size):
+    def workflow_requires(self):
+        return {"gain": Gain()}
+    def requires(self):
+        return Plain()
+    def output(self):
+        return law.LocalDirectoryTarget(f"$STORE/own{self.branch}"), super().output()
+    def run(self):
+        os.mkdir((top := self.output()[0].abspath) + "/run2")
+        os.remove(top + "/latest"), os.symlink("run2", top + "/latest"), os.symlink("../raw", top + "/raw")
+        self.output()[1].dump([self.input().open().read(), self.workflow_input()["gain"].load()])
+    def on_success(self):
+        if self.is_branch():
+            self.output()[0].child("done", type="f").touch()
+
 class Started(Size):
     scale = 1
     def run(self):
@@ -227,6 +255,29 @@ def test_a_branch_leaves_its_input_in_a_shared_folder_alone_and_needs_no_others_
     done = law_run("tasks.Beside", "--workflow=tess", "--offset=0", "--branches=0")
     assert done.returncode == 0, done.stderr
     assert (tmp_path / "store/gain.json").samefile(tmp_path / "original")
+
+
+@pytest.mark.parametrize("workflow", ["local", "tess"])
+def test_branches_may_add_to_a_file_of_their_shared_folder(law_run, tmp_path, workflow):
+    (folder := tmp_path / "store/all").mkdir(0o700, parents=True)
+    (folder / "yields").write_text("x")
+    done = law_run("tasks.Appends", f"--workflow={workflow}", "--offset=0", "--branches=0,1")
+    assert done.returncode == 0, done.stderr
+    assert sorted((folder / "yields").read_text()) == ["0", "1", "x"]
+    assert (folder / "last").read_text() in ("0", "1") and folder.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize("workflow", ["local", "tess"])
+def test_a_branch_has_all_its_inputs_and_its_links_stay_links(law_run, tmp_path, workflow):
+    for name in ("raw/a", "raw/b", "own0/run1/old"):
+        (tmp_path / "store" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "store" / name).write_text("7")
+    (own := tmp_path / "store/own0").joinpath("latest").symlink_to("run1")
+    done = law_run("tasks.Relinked", f"--workflow={workflow}", "--offset=0", "--branches=0")
+    assert done.returncode == 0, done.stderr
+    assert json.loads((tmp_path / "store/Relinked0.json").read_text()) == ["7", {"gain": 3}]
+    assert [os.readlink(own / name) for name in ("latest", "raw")] == ["run2", "../raw"]
+    assert (own / "done").exists() and (own / "run1/old").exists()
 
 
 def test_nothing_is_removed_behind_a_link(law_run, tmp_path):

@@ -4,15 +4,14 @@ A job shares no disk with its caller. So a branch's local inputs go with it, and
 """
 
 import functools
-import io
+import inspect
 import itertools
 import os
 import pickle
-import shutil
-import tarfile
 import tempfile
+import traceback
 from collections import Counter
-from collections.abc import Container, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import as_completed
 from contextlib import suppress
 from pathlib import Path
@@ -21,85 +20,19 @@ from typing import Any, NamedTuple
 import law
 import luigi
 
-from tess import comparing, lawconfig, parcel, places
+from tess import comparing, lawconfig, lawfiles, modules, parcel, places
 from tess.command import UsageError
 from tess.executor import Executor
 from tess.task import TaskFailed
 
-MOST_BYTES = 1 << 30  # of a branch's local inputs, and of its outputs, which pass through memory
+_MOST_RUNS = 4  # of a branch whose shared files keep changing meanwhile
 
 
 def _local(targets: object) -> list[str]:
     """Return the paths of the local files and folders among targets."""
     flat = law.target.collection.flatten_collections(targets)
-    local = (target for target in flat if isinstance(target, law.target.luigi_shims.LocalTarget))
+    local = (target for target in flat if isinstance(target, luigi.LocalTarget))
     return [os.path.abspath(getattr(target, "abspath", target.path)) for target in local]
-
-
-def _stamps(paths: list[str], sent: list[str]) -> dict[str, tuple[int, int] | None]:
-    """Return each file and folder of the sent targets by its name in a pack, with what tells a change."""
-    found = {}
-    for number, top in enumerate(map(Path, paths)):
-        parts = [top] if places.is_within(str(top), sent) else [p for p in map(Path, sent) if top in p.parents]
-        for path in filter(Path.exists, (path for part in parts for path in (part, *part.rglob("*")))):
-            stamp = None if path.is_dir() else (path.stat().st_size, path.stat().st_mtime_ns)
-            found[str(Path(str(number), path.relative_to(top)))] = stamp
-    return found
-
-
-def _pack(paths: list[str], but: Container[str] = (), are_new: bool = False) -> bytes:
-    def add(path: str, name: str) -> None:
-        if are_new and os.path.islink(path) and not os.path.exists(path):
-            raise UsageError(f"the output {path} is a link to {os.readlink(path)}, which the job lacks: require it")
-        if name in but or not os.path.exists(path):
-            return
-        if packed.tell() + os.path.getsize(path) > MOST_BYTES:
-            raise UsageError(f"{path} takes a branch's local targets past 1 GiB: keep such files in a dataset")
-        archive.add(path, name, recursive=False)
-        for inner in sorted(os.listdir(path)) if os.path.isdir(path) else ():
-            add(os.path.join(path, inner), f"{name}/{inner}")
-
-    with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w", dereference=True) as archive:
-        for number, path in enumerate(paths):
-            add(path, str(number))
-    return packed.getvalue()
-
-
-def _unpack(packed: bytes, paths: list[str]) -> None:
-    """Give each target its name only once it is whole, since law takes one that exists for complete."""
-    with tarfile.open(fileobj=io.BytesIO(packed)) as archive:
-        by_target: dict[str, list[tarfile.TarInfo]] = {}
-        for entry in archive:
-            by_target.setdefault(entry.name.partition("/")[0], []).append(entry)
-        for number, entries in by_target.items():
-            (path := Path(paths[int(number)])).parent.mkdir(parents=True, exist_ok=True)
-            with tempfile.TemporaryDirectory(dir=path.parent, prefix=".tess-") as beside:
-                archive.extractall(beside, entries, filter="data")
-                if path.is_dir():  # and may have files of others
-                    shutil.copytree(Path(beside, number), path, copy_function=os.replace, dirs_exist_ok=True)
-                else:
-                    os.replace(Path(beside, number), path)
-
-
-def _path(name: str, paths: list[str]) -> Path:
-    number, _, rest = name.partition("/")
-    return Path(paths[int(number)], rest)
-
-
-def _remove(names: list[str], paths: list[str]) -> None:
-    """Remove what a job has. It saw a link as a folder, so nothing tells whether it meant the files behind one."""
-    doomed = {
-        path: [above for above in path.parents if places.is_within(str(above), paths)]
-        for path in (_path(name, paths) for name in names)
-    }
-    outermost = [path for path, above in doomed.items() if doomed.keys().isdisjoint(above)]
-    for link in (above for path in outermost for above in doomed[path] if above.is_symlink()):
-        raise UsageError(f"it removes old outputs behind the link {link}: remove those or the link, and run it again")
-    for path in outermost:
-        if path.is_dir() and not path.is_symlink():
-            shutil.rmtree(path)
-        else:
-            path.unlink(missing_ok=True)
 
 
 def _shared(workflow: Any) -> set[str]:
@@ -130,9 +63,10 @@ class _Branch(NamedTuple):
         inputs, outputs = _local(task.input()), _local(task.output())
         paths = list(dict.fromkeys([*inputs, *also, *(path for path in outputs if path not in shared)]))
         own = (Path(path) for path in outputs if path not in shared)
-        links = [str(path) for top in own for path in (top, *top.rglob("*")) if path.is_symlink() and path.is_dir()]
+        outward = (p for top in own for p in (top, *top.rglob("*")) if not lawfiles.is_inner_link(p, top))
+        links = [str(path) for path in outward if path.is_symlink() and path.is_dir()]
         data = comparing.flatten(task.branch_data)
-        return cls(type(task), task.param_kwargs, data, inputs + outputs, paths, _pack(paths), links)
+        return cls(type(task), task.param_kwargs, data, inputs + outputs, paths, lawfiles.pack(paths), links)
 
     def as_call(self) -> Any:
         vars(call := functools.partial(_run, self))[parcel.BRINGS] = self.paths
@@ -150,10 +84,10 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
     """Return the outputs that the branch has written, and the names of those that it has removed."""
     _Proxy.is_asking = True  # of every workflow, since a job has no use for the other branches
     places.make_room(branch.targets + branch.paths)
-    _unpack(branch.packed, branch.paths)
+    lawfiles.unpack(branch.packed, branch.paths)
     task = branch.kind(**branch.parameters)
     branch.check(task)
-    before = _stamps(outputs := _local(task.output()), branch.paths)
+    before = lawfiles.stamps(outputs := _local(task.output()), branch.paths)
     links = {path: os.open(path, os.O_RDONLY) for path in branch.links}  # to tell one that is removed and made anew
     task.tess_files = list(files)
     task.trigger_event(luigi.Event.START, task)
@@ -161,11 +95,89 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
         raise UsageError("a branch cannot yield tasks in a job: list them in requires()")
     if not task.complete():
         raise RuntimeError("the branch has run, and is not complete")
-    after = _stamps(outputs, branch.paths)
+    try:
+        task.on_success()
+    except Exception:  # it may want what only the caller's machine has, such as a mail server
+        traceback.print_exc()
+    after = lawfiles.stamps(outputs, branch.paths)
     unchanged = {name for name, stamp in before.items() if stamp and stamp == after.get(name)}
     anew = {Path(path) for path, old in links.items() if not os.fstat(old).st_nlink}
-    removed = [name for name in before if name not in after or _path(name, outputs) in anew]
-    return _pack(outputs, unchanged, are_new=True), removed
+    removed = [name for name in before if name not in after or lawfiles.path_of(name, outputs) in anew]
+    removed += [name for name, old in before.items() if type(old) is str and after.get(name, old) != old]
+    return lawfiles.pack(outputs, unchanged, branch.paths), removed
+
+
+class _Runs:
+    """Runs branches, and puts their outputs in place.
+
+    A branch may have meant to add to a shared file that its job lacked. So it runs again with that file, while no other
+    does. If it then writes the same, branches are taken to replace that file.
+    """
+
+    def __init__(self, grid: Executor, also: list[str], shared: set[str], folder: str) -> None:
+        self._grid, self._also, self._shared, self._folder = grid, also, shared, Path(folder)
+        self._waiting: dict[Any, set[str]] = {}  # by branch, the files that it is to be given
+        self._replaced, self._spared = set[str](), set[str]()  # the second by a branch that has found them there
+        self._runs = Counter[Any]()
+
+    def run(self, branches: list[Any], ended: Callable[[Any, Exception | None], None]) -> None:
+        while branches:
+            started = dict(map(self._start, branches))
+            for future in as_completed(started):
+                branch, seen = started.pop(future)
+                self._settle(branch, functools.partial(self._take, branch, future, seen), ended)
+            for branch in [branch for branch, files in self._waiting.items() if files <= self._replaced]:
+                self._settle(branch, functools.partial(self._put, branch, *self._earlier(branch)), ended)
+            branches, taken = [], set[str]()
+            for branch, files in self._waiting.items():
+                if taken.isdisjoint(files):
+                    branches.append(branch)
+                    taken |= files - self._replaced - self._spared
+
+    def _start(self, branch: Any) -> tuple[Any, tuple[Any, dict[str, lawfiles.Stamp]]]:
+        also = [*self._also, *sorted(self._waiting.get(branch, ()))]
+        described = _Branch.of(branch, also, self._shared)
+        seen = lawfiles.stamps(_local(branch.output()), described.paths)
+        self._runs[branch] += 1
+        return self._grid.submit_on(described.as_call(), *branch.tess_inputs()), (branch, seen)
+
+    def _settle(self, branch: Any, step: Callable[[], None], ended: Callable[[Any, Exception | None], None]) -> None:
+        try:
+            step()
+        except Exception as error:  # which may be any that the branch raised
+            self._waiting.pop(branch, None)
+            return ended(branch, error)
+        if branch not in self._waiting:
+            ended(branch, None)
+
+    def _earlier(self, branch: Any) -> Any:
+        return pickle.loads((self._folder / str(branch.branch)).read_bytes())
+
+    def _take(self, branch: Any, future: Any, seen: dict[str, lawfiles.Stamp]) -> None:
+        (packed, removed), outputs = future.result(), _local(branch.output())
+        if given := self._waiting.get(branch, set()):
+            old, new = (lawfiles.contents(one, outputs, given) for one in (self._earlier(branch)[0], packed))
+            self._replaced.update(path for path, _ in old.items() & new.items())
+            self._spared |= old.keys() - new.keys()
+        if not (unseen := lawfiles.overwritten(packed, outputs, self._shared, seen) - self._replaced):
+            return self._put(branch, packed, removed)
+        if self._runs[branch] == _MOST_RUNS:
+            raise UsageError(f"it would overwrite {min(unseen)}, which keeps changing: give each branch its own file")
+        branch.logger.info("the branch may run again, since its job has written %s without having it", min(unseen))
+        self._waiting[branch] = given | unseen
+        (self._folder / str(branch.branch)).write_bytes(pickle.dumps((packed, removed)))
+
+    def _put(self, branch: Any, packed: bytes, removed: list[str]) -> None:
+        self._waiting.pop(branch, None)
+        lawfiles.remove(removed, outputs := _local(branch.output()))
+        lawfiles.unpack(packed, outputs)
+
+
+def _names_workflow_input(kind: type) -> bool:
+    own = (base for base in kind.__mro__ if base.__module__.partition(".")[0] not in ("law", "luigi"))
+    members = (getattr(item, "fget", item) for base in own for item in vars(base).values())
+    functions = (inspect.unwrap(item) for item in members if inspect.isfunction(item))
+    return any(("workflow_input", False) in modules.mentions(f.__code__) for f in functions if inspect.isfunction(f))
 
 
 class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
@@ -213,26 +225,22 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
         return None
 
     def _run_branches(self) -> None:
-        own = [task.output() for task in law.util.flatten(super().requires())] if self._reads_input else []
-        describe = functools.partial(_Branch.of, also=_local(own), shared=_shared(self.task))
-        grid, errors = Executor(**{"name": self.task.task_family, **self.task.tess_options(), "check": False}), []
+        def ended(branch: Any, error: Exception | None) -> None:
+            if error:
+                self.task.logger.error("branch %d failed: %r", branch.branch, error)
+                errors.append(error)
+            self.task.publish_progress(100 * next(done) / total)
+
+        is_read = self._reads_input or _names_workflow_input(type(self.task))
+        own = [task.output() for task in law.util.flatten(super().requires())] if is_read else []
+        branches, shared, errors = self._incomplete(), _shared(self.task), list[Exception]()
+        total = len(self.task.get_branch_map())
+        done = itertools.count(total - len(branches) + 1)
+        grid = Executor(**{"name": self.task.task_family, **self.task.tess_options(), "check": False})
         grid._prelude = pickle.dumps(lawconfig.Configuration())
         try:
-            branches = {
-                grid.submit_on(describe(branch).as_call(), *branch.tess_inputs()): branch
-                for branch in self._incomplete()
-            }
-            total = len(self.task.get_branch_map())
-            for future in as_completed(branches):
-                branch = branches.pop(future)
-                try:
-                    packed, removed = future.result()
-                    _remove(removed, outputs := _local(branch.output()))
-                    _unpack(packed, outputs)
-                except Exception as error:  # which may be any that the branch raised
-                    self.task.logger.error("branch %d failed: %r", branch.branch, error)
-                    errors.append(error)
-                self.task.publish_progress(100 * (1 - len(branches) / total))
+            with tempfile.TemporaryDirectory() as folder:
+                _Runs(grid, _local(own), shared, folder).run(branches, ended)
         finally:
             grid.shutdown(cancel_futures=True)
         if total - len(errors) < self.threshold(total) and errors:

@@ -73,6 +73,11 @@ def is_within(path: str, folders: Iterable[str]) -> bool:
     return (path + "/").startswith(tuple(folder.rstrip("/") + "/" for folder in folders))
 
 
+def at_home(path: str) -> str:
+    """Return the caller's name for a path that may lie in a twin."""
+    return path.removeprefix(_TWINS) if is_within(path, [_TWINS]) else path
+
+
 class _Builder:
     """Changes nothing of the machine's: a folder that needs a new entry is first covered with a likeness of it."""
 
