@@ -18,4 +18,7 @@
 
 **Since then.** Up to four more ranges go home, if they fill a number that is 0 in the others. So a lost setting or a set's order is found when it shows only in a rare selection's own count or histogram. That costs a result up to 16 MiB, and four more calls at home. `test_a_session[a setting that no variable holds]` tests it.
 
-**Still open.** A difference in rare events that go into a sum with all others. Only running every range at home could show that. `test_a_session[a setting that only a rare event shows, in a sum of all]` is expected to fail.
+A setting that the source plainly makes is now [sent](3324-calls-are-not-checked.md), so no sample has to show it. `test_a_session[a plain setting that only a rare event shows, in a sum of all]` tests that.
+The sessions that test the witnesses now make their setting under another name, so that it is still lost.
+
+**Still open.** Any other difference in rare events that go into a sum with all others. Only running every range at home could show that. `test_a_session[a setting that only a rare event shows, in a sum of all]` is expected to fail.

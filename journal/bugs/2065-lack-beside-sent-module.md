@@ -18,4 +18,7 @@
 
 **Since then.** The tracer cannot say what a folder was listed for, but a command can (`shell.py`). A wildcard, a bare `ls` or a `find . -name` in a command that Python starts now counts as a pattern, once the tracer has seen its folder listed. The sessions "another program's listing", "a shell's pattern" and "a search" test it.
 
-**Still open.** A listing inside a script or by compiled code. Counting every listing would refuse all work with ROOT, which lists the folder as it starts. `test_a_session[a listing of the working folder that no command shows]` is expected to fail.
+A job now also reports what it had of a folder that was listed for an unknown purpose. The fork at home watches the other files there with inotify while it repeats the witnesses, and a file that is read and not written is refused (`opened.py`).
+That covers a pattern in a script or in compiled code, though no repeated answer differs. It costs one more run of the witnesses. The sessions "a script's pattern" test it.
+
+**Still open.** Code that only looks at the listed names, or reads every file, as ROOT does when it searches for a library. Counting every listing would refuse all work with ROOT. `test_a_session[a listing of the working folder that no command shows]` is expected to fail.

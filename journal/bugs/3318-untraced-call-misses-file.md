@@ -8,7 +8,9 @@
 
 **Fix.** Without a tracer the job notes what Python itself opens or looks for, so that the usual lack is refused, in `tess.map` too. Compiled code is still unseen, so any other result gives the `Unchecked` warning.
 
-**Still open.** What compiled code misses there. Without ptrace or seccomp the kernel reports no failed lookup: inotify and fanotify tell only of files that exist. Matching the code's texts against the files at home would refuse any script that names its own plot. Keeping Python off such pilots would stop all its work on a grid that cannot trace. `test_without_a_tracer_a_lack_of_compiled_code_is_refused` is expected to fail.
+Where work is repeated at home, a file of the working folder that it [reads there](2065-lack-beside-sent-module.md), and that the job lacked, is refused too. `test_without_a_tracer_a_file_that_another_program_reads_here_is_missed` tests that.
+
+**Still open.** What compiled code misses in work that is not repeated, or outside the working folder. Without ptrace or seccomp the kernel reports no failed lookup: inotify and fanotify tell only of files that exist. Matching the code's texts against the files at home would refuse any script that names its own plot. Keeping Python off such pilots would stop all its work on a grid that cannot trace. `test_without_a_tracer_a_lack_of_compiled_code_is_refused` is expected to fail.
 
 **Test.** `test_without_a_tracer_a_lack_is_refused_and_the_rest_is_unchecked`.
 

@@ -8,7 +8,7 @@ import awkward as ak
 import numpy as np
 import pytest
 
-from tess import adding
+from tess import adding, parcel
 
 
 class Pair(tuple):
@@ -170,3 +170,36 @@ def test_a_histogram_with_automatic_limits_is_refused(root):
     assert adding.add(empty, low).GetEntries() == 2
     with pytest.raises(TypeError, match="give it fixed ones"):
         adding.add(low, high)
+
+
+def test_bins_of_any_shape_are_added(root):
+    def one():
+        (histogram := root.TH2Poly()).AddBin(0, 0, 1, 1)
+        return filled(histogram, (0.5, 0.5, 2.0))
+
+    assert adding.add(one(), one()).GetBinContent(1) == 4
+
+
+def test_roots_matrices_and_vectors_are_refused_in_words(root):
+    for value in (root.TMatrixD(2, 2), root.std.vector["int"]([1])):
+        with pytest.raises(TypeError, match="return histograms"):
+            adding.add(value, value)
+
+
+def test_a_data_frames_results_stand_for_their_values(root):
+    def fn(count):
+        frame = root.RDataFrame(count)
+        return {"n": frame.Count(), "inner": {"h": frame.Histo1D(("h", "", 2, 0, 4), "rdfentry_")}}
+
+    answer = parcel.Work(fn, None, None, None, True).call(3, None)
+    assert answer["n"] == 3 and type(answer["inner"]["h"]) is root.TH1D
+    assert adding.add(answer, answer)["inner"]["h"].GetBinContent(1) == 4
+
+
+def test_a_group_that_one_range_lacks_does_not_wipe_out_the_others():
+    pd = pytest.importorskip("pandas")
+    some, more = (pd.Series(seen).value_counts().reindex(range(3)) for seen in ([0], [0, 1]))
+    assert adding.add(some, some[::-1])[0] == 2
+    for pair in ((some, more), (more.to_frame(), some.to_frame())):
+        with pytest.raises(TypeError, match="fill_value=0"):
+            adding.add(*pair)

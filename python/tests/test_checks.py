@@ -25,6 +25,7 @@ FILES = {
     "sf/b.txt": "3",
     "a.dat": "1",
     "b.dat": "1",
+    "tables.sh": "cat *.dat >sf.json; cat sf.json",
     "matplotlibrc": "",
     "lib/weights.py": "W = 2",
     "../tilde/table": "2",
@@ -43,6 +44,7 @@ HEAD = """\
 import csv, ctypes, glob, multiprocessing, os, pathlib, random, subprocess, sys, threading, time, warnings
 import numpy as np, tess
 options, after = {}, lambda task: None
+setbufsize = np.setbufsize  # under this name the setting is not sent, and only the checks can tell
 def rare(events): return events.number.to_numpy() == 3456
 def masked(events, value): return float(np.where(rare(events), value, 0).sum())
 """
@@ -108,19 +110,19 @@ CASES = {
     "a sent file's last name": gives("int(open('b.txt').read())", 3, "options = dict(send='sf/b.txt')"),
     "a variable": gives("int(os.environ.get('GAIN', 1))", 4, "options = dict(env={'GAIN': '4'})"),
     "a setting": (
-        "np.setbufsize(16)\nfn = lambda events: np.getbufsize()",
+        "setbufsize(16)\nfn = lambda events: np.getbufsize()",
         DIFFERS + "result is 8192 in the job, and 16",
     ),
     "a setting in a rare branch": (
-        "np.setbufsize(16)\nfn = lambda events: np.getbufsize() if rare(events).any() else 0",
+        "setbufsize(16)\nfn = lambda events: np.getbufsize() if rare(events).any() else 0",
         "for entries 2000 to 2500 of part 2.root the function computes something else",
     ),
     "a setting that only rare events show": (
-        "np.setbufsize(16)\ndef fn(events):\n    size = np.getbufsize()\n    return masked(events, size)",
+        "setbufsize(16)\ndef fn(events):\n    size = np.getbufsize()\n    return masked(events, size)",
         DIFFERS + r"in fn\(\), the numbers of size add up to 8192 in the job, and 16 here",
     ),
     "one that no short range shows": (
-        "np.setbufsize(16)\nfn = lambda events: np.getbufsize() * int(len(events) > 100)\n"
+        "setbufsize(16)\nfn = lambda events: np.getbufsize() * int(len(events) > 100)\n"
         "options = dict(entries_per_step=None)",
         DIFFERS,
     ),
@@ -152,7 +154,7 @@ CASES = {
         "^gave 3800$",
     ),
     "no check": (
-        "np.setbufsize(16)\noptions = dict(check=False)\nfn = lambda e: masked(e, np.getbufsize())",
+        "setbufsize(16)\noptions = dict(check=False)\nfn = lambda e: masked(e, np.getbufsize())",
         "8192.0$",
     ),
     "values of the machine's": (
@@ -161,7 +163,7 @@ CASES = {
         "^gave 3800$",
     ),
     "memory that nothing has written": (
-        "np.setbufsize(16)\ndef fn(events):\n"
+        "setbufsize(16)\ndef fn(events):\n"
         "    np.full(3001, 1.0 * np.getbufsize())  # which is freed, and handed out again\n"
         "    buffer = np.empty(3001)\n    buffer[: len(events)] = 1\n"
         "    return int(buffer[: len(events)].sum())",
@@ -177,7 +179,7 @@ CASES = {
         r"'node': 3800} the result of task \d+ is unchecked: .*the machine or the time",
     ),
     "a setting in a text, beside the name of the host": (
-        f"np.setbufsize(16)\nfn = lambda events: [str({IS_JOB}), str(np.getbufsize())]",
+        f"setbufsize(16)\nfn = lambda events: [str({IS_JOB}), str(np.getbufsize())]",
         DIFFERS,
     ),
     "a seed that may be None": (
@@ -210,7 +212,7 @@ CASES = {
         r"^gave .* is unchecked: .* result\[1\] is 0 in the job",
     ),
     "a slight setting on another processor": (
-        "np.setbufsize(8176)\nfn = lambda events: np.getbufsize()\nimport tess.witness\ntess.witness.machine = str",
+        "setbufsize(8176)\nfn = lambda events: np.getbufsize()\nimport tess.witness\ntess.witness.machine = str",
         DIFFERS,
     ),
     "shared generators": ("fn = lambda events: np.random.random() + random.random()", r"^gave \S+$"),
@@ -303,13 +305,29 @@ CASES |= {
         "refused|^alike",
     ),
     "a setting that no variable holds": (
-        "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 0).sum())",
+        "setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 0).sum())",
         "refused|^gave 16.0$",
+    ),
+}
+CASES["a plain setting that only a rare event shows, in a sum of all"] = (
+    "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 1).sum())",
+    "^gave 3815.0$",
+)
+READS = "def fn(events): return masked(events, len(subprocess.getoutput('sh tables.sh')) * rare(events))\n"
+CASES |= {
+    "a script's pattern": (READS + "options = dict(send=['tables.sh', 'a.dat'])", "b.dat, which the function reads"),
+    "that without a tracer": (
+        READS + "options = dict(send=['tables.sh', 'a.dat'], env={'TESS_TRACE': '0'})",
+        "b.dat, which the function reads",
+    ),
+    "a script's pattern whose files are all sent": (
+        READS + "options = dict(send=['tables.sh', 'a.dat', 'b.dat'])",
+        "^gave 2.0$",
     ),
 }
 STILL_OPEN = {
     "a setting that only a rare event shows, in a sum of all": (
-        "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 1).sum())",
+        "setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 1).sum())",
         "refused|^gave 3815.0$",
     ),
     "a listing of the working folder that no command shows": (

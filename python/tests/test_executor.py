@@ -143,10 +143,10 @@ def test_an_interrupt_of_the_session_does_not_reach_a_batchs_commands(tmp_path, 
 
 def test_a_call_does_not_lack_a_packages_setting_in_silence(monkeypatch):
     def cut(scale):
-        return scale * getattr(json, "cut", 0)
+        return scale * getattr(json, "unsent", 0)
 
-    monkeypatch.setattr(json, "cut", 25, raising=False)
-    with tess.Executor() as grid, tess.Executor(setup=lambda: setattr(json, "cut", 25)) as prepared:
+    monkeypatch.setitem(vars(json), "unsent", 25)
+    with tess.Executor() as grid, tess.Executor(setup=lambda: vars(json).update(unsent=25)) as prepared:
         lacking, sound = [grid.submit(cut, scale) for scale in (1, 2)], prepared.submit(cut, 1)
     assert sound.result() == 25
     for future in lacking:
@@ -154,13 +154,25 @@ def test_a_call_does_not_lack_a_packages_setting_in_silence(monkeypatch):
             future.result()
 
 
+def test_a_childs_copy_of_a_calls_memory_does_not_count_against_its_check(monkeypatch):
+    def large():
+        held = b"x" * (520 << 20)
+        os.waitpid(os.fork() or os._exit(0), 0)
+        return getattr(json, "unsent", held[0])
+
+    monkeypatch.setitem(vars(json), "unsent", 25)
+    monkeypatch.setattr("tess.rehearsal._MOST_SECONDS", 600)
+    with tess.Executor(memory="1GB") as grid, pytest.raises(tess.TaskFailed, match="and 25 here"):
+        grid.submit(large).result()
+
+
 def test_each_function_in_one_wrapper_is_judged_by_itself_and_not_by_its_time(monkeypatch):
     def timed(fn):
         return lambda: {"value": fn(), "at": time.perf_counter_ns() % 10**9}
 
-    monkeypatch.setattr(json, "cut", 25, raising=False)
+    monkeypatch.setitem(vars(json), "unsent", 25)
     with tess.Executor() as grid:
-        sound, lacking = (grid.submit(timed(fn)) for fn in (lambda: 1, lambda: getattr(json, "cut", 0)))
+        sound, lacking = (grid.submit(timed(fn)) for fn in (lambda: 1, lambda: getattr(json, "unsent", 0)))
     assert sound.result()["value"] == 1
     with pytest.raises(tess.TaskFailed, match="0 in the job, and 25 here"):
         lacking.result()
@@ -175,11 +187,25 @@ def test_a_call_may_differ_at_home_for_other_reasons_and_writes_nothing_there(tm
 
 
 @pytest.mark.xfail(reason="3324: a call with inputs is not repeated at home", raises=AssertionError, strict=True)
+def test_a_call_on_a_file_does_not_lack_a_setting_that_no_source_shows(monkeypatch):
+    monkeypatch.setitem(vars(json), "unsent", 25)
+    with tess.Executor() as grid:
+        future = grid.submit_on(lambda _: getattr(json, "unsent", 0), "tree/part 0.root")
+    assert future.exception() or future.result() == 25
+
+
 def test_a_call_on_a_file_does_not_lack_a_packages_setting_in_silence(monkeypatch):
     monkeypatch.setattr(json, "cut", 25, raising=False)
     with tess.Executor() as grid:
         future = grid.submit_on(lambda _: getattr(json, "cut", 0), "tree/part 0.root")
-    assert future.exception() or future.result() == 25
+    assert future.result() == 25
+
+
+def test_without_a_tracer_a_file_that_another_program_reads_here_is_missed(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("cut.txt").write_text("25")
+    with tess.Executor(env={"TESS_TRACE": "0"}) as grid, pytest.raises(tess.TaskFailed, match=r"cut\.txt.*send="):
+        grid.submit(os.system, "cat cut.txt").result()
 
 
 @pytest.mark.xfail(reason="3318: only a tracer sees what compiled code misses", raises=tess.Unchecked, strict=True)

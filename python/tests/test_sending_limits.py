@@ -215,7 +215,12 @@ def test_a_long_seed_that_is_computed_is_not_taken_for_none(tmp_path):
     assert "long seed or none, so it is taken to have no seed" in python(tmp_path, module + SEND)
 
 
-@pytest.mark.xfail(reason="1242: what an unnamed hook reads may be a password, and is not sent", strict=True)
+@pytest.mark.xfail(reason="1242: what any other hook reads may be a password, and is not sent", strict=True)
+def test_a_hook_that_computes_has_its_setting_though_no_code_names_it(tmp_path):
+    module = "import codecs, os\nMARK = 2 * os.sep\ncodecs.register_error('mine', lambda error: (MARK, error.end))\n"
+    assert both(tmp_path, module + "def fn(): return chr(956).encode('ascii', 'mine')") == ("b'//'\n",) * 2
+
+
 def test_a_filter_has_a_computed_setting_though_no_code_names_it(tmp_path):
     module = """\
 import logging, os

@@ -14,6 +14,7 @@ class gInterpreter:
     def Declare(code): gInterpreter.code = code; return True
 class gROOT:
     def cd(): pass
+    Print = GetVersion = Time = cd
 def SetOwnership(thing, owns): pass
 """
 ONCE = "import numpy as np, ROOT\nDONE = False\nTABLE, LIST, SEEN = None, [], set()\n"
@@ -228,9 +229,12 @@ def test_a_table_or_a_message_under_a_flag_is_accepted(tmp_path, body):
     assert got == expected
 
 
-@pytest.mark.xfail(reason="2163: any other call of ROOT's counts as a setting", raises=AssertionError, strict=True)
-def test_a_table_is_accepted_beside_any_idle_call(tmp_path):
-    body = "if TABLE is None:\n        TABLE = [1]\n        ROOT.gROOT.__repr__()\n    return TABLE"
+UNKNOWN = pytest.mark.xfail(reason="2163: an unknown call of ROOT's counts as a setting", strict=True)
+
+
+@pytest.mark.parametrize("call", ["Print", "GetVersion", pytest.param("Time", marks=UNKNOWN)])
+def test_a_table_is_accepted_beside_any_idle_call(tmp_path, call):
+    body = f"if TABLE is None:\n        TABLE = [1]\n        ROOT.gROOT.{call}()\n    return TABLE"
     expected, got = with_root(tmp_path, ONCE + body, TRIED)
     assert got == expected
 

@@ -66,6 +66,11 @@ def _are_edges(a: Any, b: Any, result: Any) -> bool:
     return (a == b).all() and any(len(a) - 1 in getattr(other, "shape", ()) for other in _arrays(result))
 
 
+def _loses_numbers(a: Any, b: Any) -> bool:
+    """Tell tables of pandas, in which NaN may mean that a group had no events, or that its sum is not a number."""
+    return bool(sys.modules["numpy"].asarray(a.isna() ^ b.isna()).any())
+
+
 def _kinds(value: Any) -> set[str]:
     """Return numpy's letters for what a value holds: b for booleans, and U for any text."""
     if isinstance(value, bool):
@@ -159,6 +164,8 @@ def add(a: Any, b: Any, where: str = "", result: Any = None, added: set[str] | N
         _refuse(where, "a list in one range and an array in another: return the same kind from each")
     if _is_array(a) and _are_edges(a, b, result):
         _refuse(where, "the edges of a histogram's bins: return only its counts")
+    if all(_is_array(one) and hasattr(type(one), "isna") for one in (a, b)) and _loses_numbers(a, b):
+        _refuse(where, "a table with a NaN where another range has a number: use fill_value=0, or fillna(0)")
     if "b" in (kinds := _kinds(a) | _kinds(b)):
         _refuse(where, 'a boolean, which may mean "all" or "any": count the events that pass, or those that fail')
     if "U" in kinds:

@@ -36,9 +36,10 @@ def main() -> None:
     except Exception as error:
         lacks = got.ledger.lacks()  # before the traceback looks for its sources
         value, trace = _portable(error, got.classes), traceback.format_exc().rstrip()
-    peak = sum(resource.getrusage(whose).ru_maxrss for whose in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+    peak = max(resource.getrusage(whose).ru_maxrss for whose in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
     needs = {"seconds": time.monotonic() - began, "bytes": 1024 * peak}
-    output.write_bytes(results.dumps((value, trace), Evidence(lacks, gaps={got.ledger.gap}, needs=needs)))
+    evidence = Evidence(lacks, gaps={got.ledger.gap}, possible_lacks=got.ledger.possible_lacks(), needs=needs)
+    output.write_bytes(results.dumps((value, trace), evidence))
 
 
 def _portable(error: Exception, classes: dict[str, type]) -> Exception | None:

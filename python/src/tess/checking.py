@@ -5,6 +5,7 @@ inside own functions are compared too. Those may differ for the machine's reason
 """
 
 import copy
+import glob
 import os
 import pickle
 import random
@@ -22,7 +23,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from tess import chunk, comparing, forks, ledger, parcel, places, results, witness
+from tess import chunk, comparing, forks, ledger, opened, parcel, places, results, witness
 from tess.command import Error
 from tess.comparing import Flat
 from tess.sending import Sent
@@ -91,8 +92,8 @@ class Caller:
                     with tempfile.TemporaryDirectory() as folder:
                         parts = chunk.at_home([chunk.Chunk(**seen.chunk) for seen in evidence.witnesses], task, folder)
                         here = [w._replace(chunk=asdict(c)) for w, c in zip(evidence.witnesses, parts, strict=True)]
-                        asked = here, seconds, self.unseen(evidence.import_lacks)
-                        self._verdict = forks.ask(self.fork, asked, (5 * seconds + 30) * (len(here) + 1)), ""
+                        asked = here, seconds, self.unseen(evidence.import_lacks), evidence.possible_lacks
+                        self._verdict = forks.ask(self.fork, asked, (6 * seconds + 30) * (len(here) + 1)), ""
                 except Error as error:
                     self._verdict = "", f"its second inputs could not be fetched: {error}"
                 except forks.Failed as error:
@@ -103,9 +104,12 @@ class Caller:
                     self._verdict = "", "files that the function uses have changed here since tess.map was called"
         return self._verdict
 
-    def _judge(self, witnesses: list[Witness], seconds: float, lacked: str | None) -> str:
+    def _judge(self, witnesses: list[Witness], seconds: float, lacked: str | None, possible: set[ledger.Lack]) -> str:
         """Say what is wrong with the witnesses. `lacked` is a file that a job's import did not find."""
         doubt = None
+        with suppress(forks.Failed):  # which the next run meets too
+            if self.unseen(possible) and (path := self._apart(self._reads, (witnesses, possible), seconds)):
+                return f"the job cannot see {path}, which the function reads here: put it in send="
         for seen, theirs, ours, probes in self._apart(self._in_turn, witnesses, seconds):
             runs, is_seeded = self._apart(self._again, seen, 2 * seconds)
             outer = comparing.difference(theirs, ours)
@@ -140,6 +144,10 @@ class Caller:
             return work(seen)
 
         return forks.run(as_in_a_job, seconds)
+
+    def _reads(self, asked: tuple[list[Witness], set[ledger.Lack]]) -> str:
+        path = opened.lacked(lambda: self._in_turn(asked[0]), asked[1])
+        return path if self.unseen({(glob.escape(path), frozenset(), 0)}) else ""
 
     def _in_turn(self, witnesses: list[Witness]) -> list[tuple[Witness, Flat, Flat, Probes]]:
         """Return the witnesses that differ, each with the job's answer, and the answer and probes from here."""

@@ -14,9 +14,15 @@ _SETTING = "<setting>"  # takes the place of a package's name in a statement tha
 _COMPILERS = {"Declare", "ProcessLine", "ProcessLineSync", "ProcessLineFast", "LoadText", "cppdef", "cppexec"}
 _ROOT = {"ROOT", "cppyy"}
 # These belong to one process, or change no number, or are carried by settings.py.
-_ASIDE = {"atexit", "builtins", "decimal", "logging", "matplotlib", "mplhep", "os", "random", "sys", "warnings"}
-_IDLE = r"random|thread|implicitmt|setbatch|errorignorelevel|printoptions|groot\.cd|setownership|style|tcolor|tgaxis"
-_IDLE += r"|seterr$|sumw2|statoverflows|options\.setdefault"
+ASIDE = {"atexit", "builtins", "decimal", "logging", "matplotlib", "mplhep", "os", "random", "sys", "warnings"}
+IDLE = r"random|thread|implicitmt|setbatch|errorignorelevel|printoptions|groot\.cd|setownership|style|tcolor|tgaxis"
+IDLE += r"|seterr$|sumw2|statoverflows|options\.setdefault"
+_ROOT_IDLE = re.compile(  # calls that only show, read or write something
+    r"\.(Print\w*|ls|pwd|cd|Dump|Info|Warning|Error|Draw\w*|Update|SaveAs|Close|Write|mkdir|Unlink|Sleep"
+    r"|AccessPathName|ProcessEvents|(Get|Is|Has|Find)[A-Z]\w*|Get)'?$|\b(gPad|gBenchmark|RooMsgService)\b"
+)
+_MESSAGE_HOOKS = {"addFilter", "addHandler", "setFormatter", "setLogRecordFactory", "setLoggerClass", "basicConfig"}
+_MESSAGE_HOOKS |= {"dictConfig", "showwarning", "excepthook"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _Binding = tuple[set[str], Any]
 
@@ -111,6 +117,10 @@ class Effects:
         for made in (node for _, node in nodes if isinstance(node, ast.ClassDef)):
             makers = (n for n in made.body if getattr(n, "name", "") in ("__new__", "__init__", "__post_init__"))
             calls += [({made.name}, part) for part in (*makers, *made.bases)]
+        definitions = [({node.name}, node) for _, node in nodes if isinstance(node, ast.FunctionDef | ast.ClassDef)]
+        installs = (part for tree in trees.values() for part in _parts(tree.body, _MESSAGE_HOOKS))
+        self.for_messages = set[str]().union(*map(_words, _feeding(installs, [*definitions, *bindings])))
+        """The words of the hooks that imports give to logging and warnings."""
         declarers, setters = _callers(_COMPILERS, calls), _callers({*_COMPILERS, _SETTING}, calls)
         needed = setters if used & _ROOT else _callers({_SETTING}, calls)
         self.set_up_by = {m: max((p.lineno for p in _parts(trees[m].body, needed)), default=0) for m in sorted(trees)}
@@ -159,8 +169,10 @@ class Effects:
                 name, value = ast.unparse(target).lower(), getattr(statement, "value", statement)
                 if isinstance(value, ast.Lambda) or getattr(value, "id", "") in functions:
                     self.hooks |= {(hook, word) for hook in _stored(statement) for word in _words(value)}
-                elif not (_words(statement) & _COMPILERS or re.search(_IDLE, name) or packages[root.id] in _ASIDE):
+                elif not (_words(statement) & _COMPILERS or re.search(IDLE, name) or packages[root.id] in ASIDE):
                     is_known = not isinstance(statement, ast.Expr) or packages[root.id] in _ROOT
+                    if isinstance(statement, ast.Expr) and is_known and _ROOT_IDLE.search(ast.unparse(target)):
+                        continue
                     if is_known or re.search(r"\b(set|update|use|config)", name):  # other calls fill or check an array
                         root.id = _SETTING
 

@@ -7,20 +7,19 @@ import ast
 import functools
 import importlib
 import inspect
-import linecache
 import pickle
 import random
 import sys
 import warnings
-from collections.abc import Iterator
 from contextlib import suppress
 from types import ModuleType
 from typing import Any, NoReturn
 
-from tess import kept, twister
+from tess import kept, modules, rootrandom, twister
 from tess.mapping import Unchecked
 
 _UNKNOWN = object()
+_SHARED_SEEDS = ("random.seed", "gRandom.SetSeed", "randomGenerator().SetSeed")
 
 
 def _shared(module: str) -> object:
@@ -75,6 +74,10 @@ def _is_from_its_seed(bits: Any) -> bool:
     return True
 
 
+def _is_systems(entropy: object) -> bool:
+    return type(entropy) is int and 96 < entropy.bit_length() <= 128  # numpy takes 128 bits from it
+
+
 def _seed(call: ast.Call, names: dict[str, Any]) -> object:
     given = [*call.args, *(keyword.value for keyword in call.keywords)]
     match given:
@@ -92,23 +95,15 @@ class Generators:
     def __init__(self, own: dict[str, ModuleType]) -> None:
         self._own = own
 
-    def _sources(self) -> Iterator[tuple[str, dict[str, Any]]]:
-        script = vars(sys.modules["__main__"])
-        for names in (script, *map(vars, self._own.values())):
-            yield "".join(linecache.getlines(names.get("__file__") or "")), names
-        yield from ((cell, script) for cell in (script["In"] if "get_ipython" in script else []))
-        if sys.argv[:1] == ["-c"]:
-            yield sys.orig_argv[-len(sys.argv)], script
-
     @functools.cached_property
     def _calls(self) -> list[tuple[str, object]]:
         """Return the name and the seed of each call in the user's code, but for those of the libraries' generators."""
         found = []
-        for text, names in self._sources():
+        for text, names in modules.session_texts(self._own):
             with suppress(SyntaxError):  # in a notebook's cell
                 calls = (node for node in ast.walk(ast.parse(text)) if isinstance(node, ast.Call))
                 found += [(ast.unparse(call.func), _seed(call, names)) for call in calls]
-        return [(name.rpartition(".")[2], seed) for name, seed in found if not name.endswith("random.seed")]
+        return [(name.rpartition(".")[2], seed) for name, seed in found if not name.endswith(_SHARED_SEEDS)]
 
     def _seeds(self, *makers: str) -> set[object]:
         return {seed for name, seed in self._calls if name in makers}
@@ -116,9 +111,27 @@ class Generators:
     def _all_have_seeds(self, *makers: str) -> bool:
         return bool(seeds := self._seeds(*makers)) and seeds.isdisjoint({None, _UNKNOWN})
 
+    def _of_root(self, value: Any) -> Any:
+        root = sys.modules["ROOT"]
+        if root.addressof(value) == root.addressof(root.gRandom):
+            return rootrandom.shared, ("gRandom",)
+        seeds = {seed for name, seed in self._calls if name.startswith("TRandom") or name == "SetSeed"}
+        recorded = rootrandom.recorded_seed(value)
+        if (0 not in seeds and not (recorded and _UNKNOWN in seeds)) or (recorded and recorded in seeds):
+            return None
+        known = [seed for seed in (recorded, *seeds) if type(seed) is int and seed > 0]
+        if any(rootrandom.comes_from(value, seed) for seed in (known[:1] if recorded else [None, *known])):
+            return None
+        if _UNKNOWN in seeds and (0 not in seeds or not recorded):
+            doubt = f"your code does not show whether a {value.ClassName()} had a seed"
+            warnings.warn(f"{doubt}, so it is taken to have no seed", Unchecked, stacklevel=1)
+        return rootrandom.fresh, (value.ClassName(),)
+
     def reduce(self, value: Any) -> Any:
         """Return how to pickle a generator that must not keep its state, or None."""
         kind = type(value)
+        if "ROOT" in sys.modules and rootrandom.is_generator(value):
+            return self._of_root(value)
         for name in ("random", "numpy.random") if kind.__name__ in ("Random", "RandomState") else ():
             if name in sys.modules and value is _shared(name):
                 return _shared, (name,)
@@ -126,12 +139,18 @@ class Generators:
             if self._seeds("Random") == {None} and not self._seeds("seed", "setstate"):
                 return kind, ()
             return None if twister.shows_seed(value) else (_Unseeded, ())
+        if str(kind.__module__).startswith("numpy.random") and None in self._seeds(kind.__name__):
+            sequence = getattr(value, "_seed_seq", value)  # of a bare bit generator, or a bare SeedSequence
+            if _is_systems(entropy := getattr(sequence, "entropy", None)) and entropy not in self._seeds(kind.__name__):
+                is_unseeded = not sequence.spawn_key and (sequence is value or _is_from_its_seed(value))
+                return (kind, ()) if is_unseeded else None
         if kind.__name__ in ("Generator", "RandomState") and kind.__module__.startswith("numpy.random"):
             bits = value._bit_generator
             makers = ("default_rng", "SeedSequence", "RandomState", type(bits).__name__)
             entropy = getattr(bits._seed_seq, "entropy", None)
-            is_systems = type(entropy) is int and 96 < entropy.bit_length() <= 128  # numpy takes 128 bits from it
-            if is_systems and entropy not in self._seeds(*makers):
+            if entropy is None and self._seeds("seed") == {None} == self._seeds("RandomState", "set_state"):
+                return _fresh, (kind, type(bits))
+            if _is_systems(entropy) and entropy not in self._seeds(*makers):
                 if _is_from_its_seed(bits):
                     if _UNKNOWN in (seeds := self._seeds(*makers)) and None not in seeds:
                         doubt = f"your code does not show whether a {makers[-1]} had a long seed or none"

@@ -30,7 +30,9 @@ def is_lost_by_root(value: Any) -> bool:
     if isinstance(value, type | int) or not isinstance(name := getattr(type(value), "__cpp_name__", None), str):
         return False
     if re.fullmatch(_VALUES, name) and "*" not in name:
-        return False
+        return "long double" in name and "Vector" in name
+    if name.startswith("TRandomGen<"):
+        return "StdEngine<" not in name
     if "ROOT" not in sys.modules or not (kind := sys.modules["ROOT"].TClass.GetClass(name)):
         return True
     if not kind.HasDictionary():  # the user's own

@@ -42,6 +42,7 @@ class Ledger:
         self._expected = set[str]()  # the patterns of the latest command, which count once their folder is listed
         # These are listed for a module or a pattern. ROOT and other Pythons do that with the first ones as they start.
         self._searched = {layout.working, *(os.path.dirname(path) for path in layout.sent if path.endswith(".py"))}
+        self._listed_at_starts, self._start = self._searched.copy(), os.getcwd()
         self.gap = "" if self._file.startswith("/") else "a job ran on a machine that does not trace names"
         self._is_traced = not self.gap
         self.lacks(forget=True)
@@ -150,6 +151,14 @@ class Ledger:
             os.path.exists(_ANEW) if forget else None
             self._read()  # what this itself has looked at
             self._records, self._searched = set() if forget else records, searched
+
+    def possible_lacks(self) -> set[Lack]:
+        """Return what the job had of the folders that were listed for an unknown purpose, or may have been."""
+        self._read()
+        listed = {path for kind, path in self._records if kind == "L"} if self._is_traced else {self._start}
+        with self.deaf():
+            folders = {("l", path) for path in listed if self._at_home(path) in self._listed_at_starts}
+            return set(self._judge(folders, set()))
 
     def _judge(self, records: set[tuple[str, str]], searched: set[str]) -> Iterator[Lack]:
         made = {path for kind, path in records if kind == "W"}  # a run at home may have left the like there

@@ -13,7 +13,7 @@ from importlib.abc import Loader, MetaPathFinder
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 _LOCKS = (type(threading.Lock()), type(threading.RLock()))
 _IMPORTS_OWN = {"__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__", "__warningregistry__"}
@@ -67,6 +67,16 @@ def own_imported() -> dict[str, ModuleType]:
         and vars(module).get("__name__") == name
         and is_own(name, vars(module).get("__file__"), list(vars(module).get("__path__", [])))
     }
+
+
+def session_texts(own: dict[str, ModuleType]) -> Iterator[tuple[str, dict[str, Any]]]:
+    """Yield the source of the script, of each own module and of a notebook's cells, each with its globals."""
+    script = vars(sys.modules["__main__"])
+    for names in (script, *map(vars, own.values())):
+        yield "".join(linecache.getlines(names.get("__file__") or "")), names
+    yield from ((cell, script) for cell in (script["In"] if "get_ipython" in script else []))
+    if sys.argv[:1] == ["-c"]:
+        yield sys.orig_argv[-len(sys.argv)], script
 
 
 def globals_of(module: ModuleType) -> list[tuple[str, object]]:

@@ -12,6 +12,7 @@ from importlib.util import MAGIC_NUMBER
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from tess import rootsums
 from tess.chunk import Chunk
 from tess.command import UsageError
 
@@ -54,7 +55,7 @@ class Work(NamedTuple):
 
     def call(self, events: Any, chunk: Chunk) -> Any:
         """Jobs and witnesses both call the function through this."""
-        return self.fn(events, chunk=chunk) if self.takes_chunk else self.fn(events)
+        return rootsums.settled(self.fn(events, chunk=chunk) if self.takes_chunk else self.fn(events))
 
 
 def pickled(value: object, send: list[str], has_setup: bool, repeatable: bool = False) -> Any:

@@ -24,6 +24,7 @@ class Reach:
     modules: set[str] = field(default_factory=set)
     held: set[str] = field(default_factory=set)  # those of them that it has as objects
     files: set[str] = field(default_factory=set)  # from which its code was compiled
+    functions: set[str] = field(default_factory=set)  # the names of that code
     attributes: set[str] = field(default_factory=set)
     globals: set[tuple[str, str]] = field(default_factory=set)
     texts: set[str] = field(default_factory=set)  # its literals
@@ -40,6 +41,7 @@ class Reach:
         texts = {text for text in literals(code) if type(text) is str}
         self.texts |= texts
         self.files.add(code.co_filename)
+        self.functions.add(code.co_name)
         if mentions & {("modules", False), ("modules", True), ("import_module", False), ("import_module", True)}:
             self.held |= {text for text in texts if text in sys.modules}
             if ("__name__", True) in mentions or ("__module__", False) in mentions:

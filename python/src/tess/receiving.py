@@ -8,11 +8,12 @@ import pickle
 import random
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tess import classes, kept, modules, places, reach, settings
+from tess import assigned, classes, kept, modules, places, reach, rootrandom, settings
 from tess.kept import Absent, absent_for, installed_module
 from tess.ledger import Ledger
 from tess.modules import globals_of
@@ -84,6 +85,9 @@ class Plan(NamedTuple):
     set_up_by: dict[str, int]
     flags: list[tuple[str, str]]
     latches: list[tuple[str, str]]
+    other_settings: list[assigned.Setting]
+    root_generators: list[str]  # the shared ones that the code may draw from
+    for_messages: list[str]  # as in Effects; such a global stays the import's own if it is not sent
 
 
 class Received(NamedTuple):
@@ -148,7 +152,8 @@ def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Recei
     (value, behaviors), subclasses = unpickler.load()
     sent |= {("__main__", key): item for key, item in unpickler.load().items()}
     for name, key in (*made, *(("__main__", key) for key in plan.script)):
-        if (name, key) not in sent and not isinstance(made.get((name, key)), FunctionType | BuiltinFunctionType | type):
+        is_code = isinstance(made.get((name, key)), FunctionType | BuiltinFunctionType | type)
+        if (name, key) not in sent and not is_code and not ((name, key) in made and key in plan.for_messages):
             sent[name, key] = absent_for(f"{name}.{key} was not sent to the job, since no code that was sent names it")
     for (name, key), item in sent.items():
         vars(sys.modules[name])[key] = item
@@ -163,6 +168,10 @@ def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Recei
     if behaviors:
         importlib.import_module("awkward").behavior.update(behaviors)
     settings.apply(plan.settings)
+    assigned.apply(plan.other_settings)
+    for name in plan.root_generators:
+        with suppress(ImportError):  # which is an error only if the functions use it
+            rootrandom.shared(name).SetSeed(0)
     _kept.append(subclasses)
     # What an import lacked counts if it may have shaped an object that was kept, or a package's settings.
     ledger.kept = {lack for lack in ledger.imported if kept.used or os.path.basename(lack[0]) in plan.file_names}

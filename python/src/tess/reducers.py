@@ -2,8 +2,10 @@
 
 import copyreg
 import ctypes
+import importlib
 import operator
 import pickle
+import re
 import sys
 import weakref
 from collections.abc import Container, Iterator
@@ -68,6 +70,33 @@ def _c_type(value: Any) -> Any:
     return None
 
 
+def _container(name: str, items: list[Any]) -> object:
+    kind = getattr(importlib.import_module("ROOT"), name)
+    if name.startswith("std::pair<"):
+        return kind(*items)
+    made = kind()
+    for item in items:
+        if re.match(r"std::\w*map<", name):
+            made[item[0]] = item[1]
+        else:
+            made.push_back(item) if hasattr(made, "push_back") else made.insert(item)
+    return made
+
+
+def container(value: Any) -> Any:
+    """Take apart a container of C++ that ROOT would stream as an empty one, since it has no dictionary for it."""
+    if not isinstance(name := getattr(type(value), "__cpp_name__", None), str) or "ROOT" not in sys.modules:
+        return None
+    outer = re.match(r"(?:std::(?:unordered_)?|ROOT::VecOps::)(map|set|vector|pair|RVec)<", name)
+    if not outer or "*" in name or not re.search(r"(map|set|RVec)<", name):
+        return None
+    if (kind := sys.modules["ROOT"].TClass.GetClass(name)) and kind.HasDictionary():
+        return None
+    if outer[1] == "pair":
+        return _container, (name, [value.first, value.second])
+    return _container, (name, [(item.first, item.second) if outer[1] == "map" else item for item in value])
+
+
 def native(value: Any) -> Any:
     """Name a C library, its functions, and the types that ctypes derives for their prototypes."""
     kind = type(value)
@@ -78,7 +107,7 @@ def native(value: Any) -> Any:
         prototype = {name: getattr(value, name) for name in ("argtypes", "restype", "errcheck")}
         prototype = {name: item for name, item in prototype.items() if item is not None or name == "restype"}
         return _c_function, (value._objects["0"], value.__name__), prototype, None, None, set_attributes
-    return _c_type(value) if issubclass(kind, type) and kind.__module__ == "_ctypes" else None
+    return _c_type(value) if issubclass(kind, type) and kind.__module__ == "_ctypes" else container(value)
 
 
 class _Alike(type):

@@ -13,7 +13,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from tess import calls, comparing, forks, parcel, results, sending
+from tess import calls, comparing, forks, opened, parcel, results, sending
 from tess.sending import Sent
 
 _MOST_SECONDS, _MOST_BYTES = 5, 1 << 30  # that the job's call may have taken
@@ -34,7 +34,7 @@ class Rehearsal:
         if fork := self._fork:
             self._fork = None
             with fork, suppress(forks.Failed):
-                self.verdict = forks.ask(fork, (output,), 5 * _PATIENCE) if output else ""
+                self.verdict = forks.ask(fork, (output,), 6 * _PATIENCE) if output else ""
 
 
 def _differs(way: str, *sides: comparing.Flat) -> str | None:
@@ -45,11 +45,18 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
     def flat(pickled: bytes) -> comparing.Flat:
         return comparing.flatten(results.Reader(pickled, sent.classes).load()[0])
 
-    def in_session() -> comparing.Flat:
-        forks.shield(offline=True)
+    def repeat() -> comparing.Flat:
         if call.setup:
             call.setup()
         return flat(results.dumps([call.fn()]))
+
+    def in_session() -> comparing.Flat:
+        forks.shield(offline=True)
+        return repeat()
+
+    def reads() -> str:
+        forks.shield(offline=True)
+        return opened.lacked(repeat, evidence.possible_lacks)
 
     def anew(seed: str) -> Any:
         def run() -> comparing.Flat:
@@ -66,6 +73,8 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
     (value, trace), evidence = (reader := results.Reader(output, sent.classes)).load(), reader.evidence()
     if trace or evidence.needs["seconds"] > _MOST_SECONDS or evidence.needs["bytes"] > _MOST_BYTES:
         return ""
+    if evidence.possible_lacks and (path := forks.run(reads, _PATIENCE)):
+        return f"the job cannot see {path}, which the function reads here: put it in send="
     theirs, ours = comparing.flatten(value), forks.run(in_session, _PATIENCE)
     if comparing.have_same_numbers(theirs, ours):
         return ""

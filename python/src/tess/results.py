@@ -25,6 +25,8 @@ class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         kind: Any = type(value)
+        if reduced := reducers.container(value):
+            return reduced
         reduced = reducers.instance(value, _own())
         if not reduced or _gives_arguments(kind):
             return super().reducer_override(value)

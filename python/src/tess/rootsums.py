@@ -1,6 +1,7 @@
 """Joins those of ROOT's objects whose joining is known. Their Add goes by a bin's number, or appends to a list."""
 
 import copy
+import re
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -10,12 +11,27 @@ class Unjoinable(Exception):
     """Says what the objects are, and what to return instead."""
 
 
+_ODD_PLUS = re.compile(r"RVec<|TString|^TMatrixT|^(std::)?vector<")
 _OTHER_BINS = "a histogram whose bins differ from one range to the next: give it fixed ones"
 
 
 def is_ours(value: object) -> bool:
     name = getattr(type(value), "__cpp_name__", "")
-    return bool(name) and ((hasattr(value, "Clone") and hasattr(value, "Add")) or "RVec<" in name or "TString" in name)
+    return bool(name) and ((hasattr(value, "Clone") and hasattr(value, "Add")) or bool(_ODD_PLUS.search(name)))
+
+
+def settled(answer: Any) -> Any:
+    """Replace an RDataFrame's results, which cannot be pickled, with copies of their values."""
+    if getattr(type(answer), "__cpp_name__", "").startswith("ROOT::RDF::RResultPtr<"):
+        return copy.deepcopy(answer.GetValue())
+    if "ROOT" not in sys.modules or not (isinstance(answer, dict) or type(answer) is list):
+        return answer
+    items = answer.items() if isinstance(answer, dict) else enumerate(answer)
+    if changed := [(key, value) for key, item in items if (value := settled(item)) is not item]:
+        answer = copy.copy(answer)
+    for key, value in changed:
+        answer[key] = value
+    return answer
 
 
 def _axes(histogram: Any) -> list[Any]:
@@ -80,7 +96,7 @@ def join(a: Any, b: Any, add: Callable[[Any, Any], Any]) -> Any:
         joined.Add(b)
         joined.SetWeight(a.GetWeight())  # Add takes the two for different processes
     elif _bins(a) == _bins(b):
-        if joined.Add(b) is False:
+        if joined.Add(b, 1.0) is False:
             raise Unjoinable(_OTHER_BINS)
     else:
         (others := sys.modules["ROOT"].TList()).Add(b)

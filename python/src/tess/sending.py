@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import cloudpickle
 
-from tess import classes, kept, modules, places, settings
+from tess import assigned, classes, kept, modules, places, rootrandom, settings
 from tess.effects import Effects
 from tess.modules import globals_of
 from tess.pickler import Pickler
@@ -141,6 +141,8 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
     handed = {names: look_up(*names, own) for names in sorted(effects.handed - effects.flags) if names[0] in own}
     handed |= {("", name): os.environ.get(name) for name in sorted(effects.given_variables - sent)}
     options = {names for names in effects.flags if names not in reach.globals or reach.may_read_from_outside(*names)}
+    uses_root = not reach.packages.isdisjoint({"ROOT", "cppyy"})
+    words = (*reach.attributes, *reach.texts, *(name for _, name in reach.globals), *(s.text for s in sources.values()))
     return Plan(
         sources,
         [name for name in own if name in sources],
@@ -148,12 +150,15 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
         {name: os.environ[name] for name in sorted(sent)},
         sorted(reach.files),
         load.script,
-        settings.changed(uses_root=not reach.packages.isdisjoint({"ROOT", "cppyy"})),
+        settings.changed(uses_root),
         {names: digest(item) for names, item in handed.items() if item is not None},
         sorted(effects.file_names),
         effects.set_up_by,
         sorted(effects.flags - options - effects.latches),
         sorted((effects.latches | options) & reach.globals),
+        assigned.made(own, reach),
+        rootrandom.drawn_from(words) if uses_root else [],
+        sorted(effects.for_messages),
     )
 
 

@@ -70,6 +70,8 @@ class Evidence:
     untried: dict[str, str] = field(default_factory=dict)  # and why one had none
     added: set[str] = field(default_factory=set)  # the ways at which the default reduce has added two values
     files: set[str] = field(default_factory=set)  # the keys that ANY_FILE stands for
+    # Folders of which a job may have wanted more than it had: see opened.py.
+    possible_lacks: set[Lack] = field(default_factory=set)
     needs: dict[str, float] = field(default_factory=dict)  # the seconds and bytes that an Executor's call took
 
     def flaw(self) -> str:

@@ -85,6 +85,8 @@ def _write(output: Path, got: receiving.Received, values: Iterable[Any], evidenc
     reduce = got.value.reduce or functools.partial(adding.add, added=evidence.added)
     joined = [functools.reduce(reduce, rest, first) for first in rest]
     evidence.add(Evidence(got.ledger.lacks(), got.ledger.imported, gaps={got.ledger.gap}))
+    if evidence.witnesses:
+        evidence.possible_lacks |= got.ledger.possible_lacks()
     if got.value.is_delivered and evidence.flaw():
         raise ValueError(evidence.flaw())
     if got.value.is_delivered and evidence.doubt():

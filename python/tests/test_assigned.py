@@ -1,0 +1,97 @@
+"""What a script plainly sets in an installed package is so in a job, and so are its generators and containers."""
+
+import os
+import pickle
+
+import pytest
+from test_sending import RUN, SEND, python
+
+from tess import sending
+
+PACKAGE = """\
+import math, types
+CUT, MODE, API_KEY, CACHE, TABLE, _scale, _ready = 0, "loose", "", "", {"a": 1}, 1, False
+options = types.SimpleNamespace(year=0)
+class Schema: strict = True
+def set_scale(scale):
+    global _scale
+    _scale = float(scale)
+def set_option(name, value): setattr(options, name, value)
+def get_option(name): return getattr(options, name)
+def set_up():
+    global _ready
+    if not _ready: math.ready = _ready = True
+def state(table=TABLE): return CUT, MODE, API_KEY, CACHE, table, _scale, options.year, Schema.strict
+"""
+
+
+def both(folder, script):
+    for name in ("site-packages", "home"):
+        (folder / name).mkdir(exist_ok=True)
+    (folder / "site-packages/pkg.py").write_text(PACKAGE)
+    path = os.pathsep.join([str(folder / "site-packages"), os.environ.get("PYTHONPATH", "")])
+    return python(folder / "home", script + SEND + "print(fn())", PYTHONPATH=path), python(folder, RUN, PYTHONPATH=path)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "pkg.CUT += 25; pkg.MODE = 'TIGHT'.lower(); pkg.TABLE['b'] = 2; pkg.set_scale(3); pkg.set_option('year', 9)",
+        "from pkg import Schema, TABLE, options as o\nSchema.strict = False; TABLE.pop('a'); o.year = 2018",
+        "def main():\n    from pkg import set_scale\n    set_scale(scale=2)\nmain()",
+        "if False: pkg.CUT = pkg.none.at.all = 25; pkg.set_option('none', 1); pkg.set_none(1)",
+        "pkg.set_up()\nfn = lambda: (vars(pkg)['set' + '_up'](), pkg.math.ready)",
+        "def fn():\n    if not hasattr(pkg, 'done'): pkg.set_up(); pkg.done = 1\n    return pkg.math.ready\nfn()",
+    ],
+)
+def test_a_job_has_what_the_script_has_set(tmp_path, script):
+    expected, got = both(tmp_path, "import pkg\nfn = pkg.state\n" + script)
+    assert got == expected and "Error" not in got
+
+
+def test_secrets_and_paths_stay_at_home(tmp_path):
+    both(tmp_path, "import pkg\nfn = pkg.state\npkg.API_KEY, pkg.CACHE = 'hunter2', '/hunter2'")
+    assert b"hunter2" not in (tmp_path / "sent").read_bytes()
+
+
+def test_roots_generators_draw_alike_in_two_jobs_only_if_they_have_seeds(tmp_path):
+    pytest.importorskip("ROOT")
+    script = """\
+import ROOT
+def make(seed): return ROOT.TRandom3(seed)
+seeded = ROOT.TRandom3(), ROOT.TRandom3(42), make(7), ROOT.TRandom2(5)
+unseeded = ROOT.TRandom3(0), make(0), ROOT.TRandom2(0), ROOT.gRandom
+fn = lambda: " ".join(str(one.Rndm()) for one in (*seeded, *unseeded, ROOT.gRandom))
+fn()"""
+    home, first = (printed.split() for printed in both(tmp_path, script))
+    second = python(tmp_path, RUN).split()
+    assert home[:4] == first[:4] == second[:4]
+    assert len({*first[4:], *second[4:]}) == 10
+
+
+def test_so_do_the_parts_of_numpys(tmp_path):
+    script = """\
+from numpy.random import PCG64, RandomState, SeedSequence, default_rng
+(old := RandomState()).seed()
+parts = SeedSequence(1), PCG64(2), SeedSequence().spawn(1)[0], SeedSequence(), PCG64()
+fn = lambda: " ".join(str(one.random()) for one in (*map(default_rng, parts), old))"""
+    home, first = (printed.split() for printed in both(tmp_path, script))
+    second = python(tmp_path, RUN).split()
+    assert home[:3] == first[:3] == second[:3]
+    assert len({*first[3:], *second[3:]}) == 6
+
+
+def test_containers_of_cpp_go_to_a_job_and_come_back_whole(tmp_path):
+    pytest.importorskip("ROOT")
+    script = """\
+import pickle, ROOT
+from tess import results
+BAD, SCALES = ROOT.std.map["int,std::set<int>"](), ROOT.std.map["std::string,std::vector<float>"]()
+BAD[1].insert(7), SCALES["e"].push_back(2), (SEEN := ROOT.std.set["std::pair<int,int>"]()).emplace(3, 4)
+fn = lambda: [*map(str, pickle.loads(results.dumps([BAD, SCALES, SEEN])))]"""
+    assert both(tmp_path, script) == ("""['{ 1 => { 7 } }', '{ "e" => { 2.00000f } }', '{ {3 , 4} }']\n""",) * 2
+
+
+def test_a_generator_whose_state_root_would_drop_is_refused():
+    with pytest.raises(pickle.PicklingError, match="would not bring all"):
+        sending.dumps(pytest.importorskip("ROOT").TRandomMixMax(11))
