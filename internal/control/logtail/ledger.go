@@ -59,7 +59,7 @@ func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
 }
 
 func (l *Ledger) after(c *Command) *Ledger {
-	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession()}
+	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession(), Anywhere: l.GetAnywhere()}
 	switch kind := c.Kind.(type) {
 	case *Command_Begin:
 		next.Reigns = append(slices.Clone(next.Reigns[max(len(next.Reigns)+1-reignsKept, 0):]), kind.Begin)
@@ -69,6 +69,8 @@ func (l *Ledger) after(c *Command) *Ledger {
 			reign.PausedAt = kind.Pause.PausedAt
 			next.Reigns = append(slices.Clone(next.Reigns[:last]), reign)
 		}
+	case *Command_Anywhere:
+		next.Anywhere = kind.Anywhere
 	case *Command_Require:
 		next.Required = true
 	case *Command_Succeeded:

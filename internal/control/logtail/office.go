@@ -37,7 +37,9 @@ type office struct {
 	doubted bool
 	// spreads says that the group may be doubted at its next start. What it tells must then be in two zones.
 	spreads bool
-	stores  map[string]*store
+	// waived is an index from after the ledger came to say anywhere, or 0. Zones count until two of them have that.
+	waived uint64
+	stores map[string]*store
 	// heardTerm is that of the last leader of this history whom some store has known in office.
 	heardTerm uint64
 
@@ -107,7 +109,9 @@ func zones(nodes []*api.Node) map[string]string {
 }
 
 // together reports whether two stores count as one copy of the log.
-func (o *office) together(a, b *store) bool { return a == b || o.spreads && a.zone == b.zone }
+func (o *office) together(a, b *store) bool {
+	return a == b || o.spreads && (o.waived == 0 || o.held < o.waived) && a.zone == b.zone
+}
 
 // suffice reports whether the stores that pass a test could have an entry that is told. With one alone, its disk might be the one that is old at a restore.
 func (o *office) suffice(passes func(*store) bool) bool {
@@ -183,7 +187,7 @@ func (o *office) inDoubt(passes func(*store) bool) bool {
 
 // followsZoneless reports whether a leader that counted any two stores may have told more than those that have been heard know of.
 func (o *office) followsZoneless() bool {
-	return slices.ContainsFunc(o.ledger.GetReigns(), func(r *Reign) bool { return !r.KnowsZones && r.Term >= o.heardTerm })
+	return o.ledger.GetAnywhere() || slices.ContainsFunc(o.ledger.GetReigns(), func(r *Reign) bool { return !r.KnowsZones && r.Term >= o.heardTerm })
 }
 
 // claimed notes that a store now takes no earlier leader's entries.

@@ -43,7 +43,7 @@ type Config struct {
 	Registry *registry.Machine
 	// Upgrade returns once no member that lacks the Machine can ever lead, or with ctx's error.
 	Upgrade func(ctx context.Context) error
-	// MayPause reports whether every member knows Command_Pause.
+	// MayPause reports whether every member knows Command_Pause and Command_Anywhere.
 	MayPause func() bool
 	Rebuild  Rebuild
 	// Recall is registry.Service's.
@@ -284,7 +284,9 @@ func (s *Service) Lead(ctx context.Context) {
 			} else if !o.ledger.Required && o.mayRequire() {
 				next = &Command{Kind: &Command_Require{true}}
 			} else if mayPause || o.paused {
-				next = o.pause(committed)
+				if next = o.pause(committed); next == nil && mayPause {
+					next = o.waive(committed)
+				}
 			}
 		})
 		if d != listed {

@@ -115,13 +115,13 @@ func (w *world) run() {
 }
 
 // TESS_SIM_SEEDS=1-100000 runs others, and TESS_SIM_TRACE=1 shows each fault.
-func TestSeeds(t *testing.T) { testSeeds(t, false) }
+func TestSeeds(t *testing.T) { testSeeds(t, func(*world) {}) }
 
 func TestSeedsWithPauses(t *testing.T) {
-	testSeeds(t, true, "a new leader reads the last state that was told")
+	testSeeds(t, func(w *world) { w.pauses = true }, "a new leader reads the last state that was told")
 }
 
-func testSeeds(t *testing.T, pauses bool, sights ...string) {
+func testSeeds(t *testing.T, tune func(*world), sights ...string) {
 	t.Parallel()
 	first, last := uint64(1), uint64(300)
 	if n, _ := fmt.Sscanf(os.Getenv("TESS_SIM_SEEDS"), "%d-%d", &first, &last); n == 1 {
@@ -143,7 +143,7 @@ func testSeeds(t *testing.T, pauses bool, sights ...string) {
 				}
 			}()
 			w := newWorld(seed)
-			w.pauses = pauses
+			tune(w)
 			defer w.trace("end")
 			w.run()
 			for what, n := range w.seen {

@@ -110,6 +110,7 @@ type world struct {
 	// exposed says that the promise does not cover another lost disk: the last one has not been made up for.
 	exposed bool
 	pauses  bool // leaders log how far they have told when the stores fail
+	zones   bool // leaders know of zones, and may waive them
 	seen    map[string]int
 }
 
@@ -169,7 +170,7 @@ func (w *world) elect(g *group) {
 	l.log = append(log, w.entry(g.term, nil))
 	before := ledgerOf(log).lastTerm()
 	first := uint64(slices.IndexFunc(l.log, func(e entry) bool { return e.term > before })) + 1
-	l.log = append(l.log, w.entry(g.term, &Command{Kind: &Command_Begin{&Reign{Term: g.term, Run: l.self.Run, Index: first}}}))
+	l.log = append(l.log, w.entry(g.term, &Command{Kind: &Command_Begin{&Reign{Term: g.term, Run: l.self.Run, Index: first, KnowsZones: w.zones}}}))
 	l.begun = uint64(len(l.log))
 	if g.small { // there is no other member to be deposed by
 		g.leaders = nil
@@ -185,8 +186,12 @@ func (w *world) lead(l *leader) {
 		var c *Command
 		if l.office != nil && l.office.maySucceed() {
 			c = &Command{Kind: &Command_Succeeded{true}}
-		} else if w.pauses && l.office != nil && !slices.ContainsFunc(l.log[l.committed:], func(e entry) bool { return e.command != nil }) {
-			c = l.office.pause(l.committed)
+		} else if l.office != nil && !slices.ContainsFunc(l.log[l.committed:], func(e entry) bool { return e.command != nil }) {
+			if w.pauses {
+				c = l.office.pause(l.committed)
+			} else if w.zones {
+				c = l.office.waive(l.committed)
+			}
 		}
 		l.log = append(l.log, w.entry(l.self.Term, c))
 	case 1:
@@ -235,6 +240,9 @@ func (w *world) tell(l *leader) {
 		panic(fmt.Sprintf("a leader of epoch %d told\n%v after\n%v", l.group.epoch, ids, w.told))
 	}
 	if len(ids) > len(w.told) {
+		if o.waived > 0 && held > o.waived {
+			w.seen["zones are waived"]++
+		}
 		if w.real != l.group {
 			w.real, w.images = l.group, nil
 			w.seen["a restored group serves"]++

@@ -1,0 +1,53 @@
+package logtail
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestASmallGroupGoesOnWithARegionAfterLosingTheCentreStoreByStore(t *testing.T) {
+	o, committed := smallGroup(), uint64(3)
+	turnTo := func(o *office, names ...string) {
+		for _, name := range names {
+			check(o.judge(name, new(api.TailStanding), committed, 0))
+			o.claimed(name, false)
+		}
+	}
+	expect := func(when string, anywhere bool, up ...string) {
+		t.Helper()
+		for range 2 {
+			if c := o.waive(committed); c != nil {
+				o.ledger = o.ledger.after(c)
+			}
+			committed++
+			for _, name := range up {
+				o.acked(name, &api.TailAck{Held: committed})
+			}
+			o.advance()
+		}
+		if o.stalled() != nil || o.held != committed || o.ledger.GetAnywhere() != anywhere {
+			t.Errorf("%s it tells %d entries of %d, with the ledger %v: %v", when, o.held, committed, o.ledger, o.stalled())
+		}
+	}
+	turnTo(o, "0", "1", "2", "3")
+	expect("with all up", false, "0", "1", "2")
+	o.lost("0", errBroken)
+	expect("with one central store", true, "1", "2", "3")
+	o.lost("1", errBroken)
+	expect("with the region alone", true, "2", "3")
+
+	restarted := smallGroup()
+	restarted.ledger = o.ledger
+	if turnTo(restarted, "0", "1"); restarted.inOffice() || restarted.waive(committed) != nil {
+		t.Error("a disk of that time starts without the region")
+	}
+	turnTo(o, "0", "1")
+	o.lost("2", errBroken)
+	o.lost("3", errBroken)
+	expect("with the centre alone", false, "0", "1")
+}
+
+func TestSeedsWithZones(t *testing.T) {
+	testSeeds(t, func(w *world) { w.zones = true }, "zones are waived")
+}
