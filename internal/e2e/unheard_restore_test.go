@@ -108,3 +108,38 @@ func TestARestoredLeaderTakesTheBansOfStoresThatCannotJoinIt(t *testing.T) {
 	g.Eventually("it serves", func() bool { _, _, code := g.Try("status", "--config", "admin.yaml"); return code == 0 })
 	g.Eventually("it has the ban", func() bool { return len(node.SavedDirectory(filepath.Join(g.Work, "restored")).GetBanned()) > 0 })
 }
+
+func TestGoingBackToABackupDeletesNothingThatWasKeptAndSharesNothingAgain(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	alice, bob := g.As("alice", "top"), g.As("bob", "higgs")
+	alice.Write(alice.Work, "f", []byte("secret"))
+	alice.Run("dataset", "upload", "u", "f")
+	alice.Run("dataset", "share", "u", "--with", "higgs")
+	bob.Run("dataset", "show", "u")
+	var tasks [3]string
+	for i := range tasks {
+		tasks[i] = alice.Run("submit", "--keep", "1h", "--", "true")
+	}
+	alice.Run("cancel", tasks[0], tasks[2])
+	g.Run("admin", "backup", "b")
+	alice.Run("keep", tasks[0], "forever")
+	alice.Run("keep", tasks[1], "2h")
+	alice.Run("dataset", "share", "u", "--without", "higgs")
+	expect := func(hours ...float64) {
+		t.Helper()
+		for i, task := range tasks {
+			if got := status(t, g, task).GetExpiry(); got.GetKeepS() != hours[i]*3600 {
+				t.Errorf("task %s has the expiry %v", task, got)
+			}
+		}
+	}
+	goBackTo(t, g, "b")
+	expect(0, 2, 1)
+	if shown, _, code := bob.Try("dataset", "show", "u"); code == 0 {
+		t.Errorf("the group is let in again: %s", shown)
+	}
+	restoreUnheard(t, g)
+	startNodes(t, g, named(g, "store")...)
+	expect(0, 0, 0)
+}

@@ -51,3 +51,14 @@ func restoreSince(r pebble.Reader, entry *api.File) (uint32, error) {
 	}
 	return floor, err
 }
+
+// RestoreReaders gives a backup's versions the readers that they had in the history which a restore has dropped.
+func RestoreReaders(tx *record.Txn, later []*Header) {
+	for _, l := range later {
+		d, h := l.GetDataset(), new(Header)
+		if key := versionKey(d.GetName(), d.GetVersion()); tx.Get(key, h) && h.GetId() == l.GetId() && h.GetSeal() != nil {
+			h.Dataset.Group, h.Dataset.SharedWith, h.Seal.Groups = d.GetGroup(), d.GetSharedWith(), l.GetSeal().GetGroups()
+			tx.Put(key, h)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package matchmaker
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -37,10 +38,12 @@ type overview struct {
 	stranded func(context.Context, []*api.NodeState) string
 
 	spare        spareTicket
-	leadingSince atomic.Int64 // Unix nanoseconds
+	leadingSince atomic.Pointer[time.Time] // with its monotonic reading, since the clock may be set back
 }
 
-func (o *overview) lead() { o.leadingSince.Store(time.Now().UnixNano()) }
+func (o *overview) lead() { o.leadingSince.Store(new(time.Now())) }
+
+func (o *overview) tookOffice() time.Time { return *cmp.Or(o.leadingSince.Load(), new(time.Time)) }
 
 // Grid implements api.OverviewHandler.
 func (o *overview) Grid(ctx context.Context, req *api.GridRequest) (*api.GridState, error) {
@@ -95,7 +98,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 		return nil, nil, err
 	}
 	// A new leader has heard from nobody, so it gives the servers time to report before it calls one down.
-	if err := o.members.AwaitReports(ctx, time.Unix(0, o.leadingSince.Load())); err != nil {
+	if err := o.members.AwaitReports(ctx, o.tookOffice()); err != nil {
 		return nil, nil, err
 	}
 	state, err := o.live(ctx)

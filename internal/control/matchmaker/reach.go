@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,13 +27,22 @@ func (p probe) count(ctx context.Context) uint32 {
 	var calls sync.WaitGroup
 	for _, server := range p.directory().Servers(p.role, "") {
 		calls.Go(func() {
-			if answers(ctx, p.transport, server.GetAddress()) {
+			if answers(ctx, padded{p.transport}, server.GetAddress()) {
 				reached.Add(1)
 			}
 		})
 	}
 	calls.Wait()
 	return reached.Load()
+}
+
+// padded makes a call larger than any packet, so that a link which drops large ones counts as cut.
+type padded struct{ next http.RoundTripper }
+
+func (p padded) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Tess-Padding", strings.Repeat("~", 10<<10)) // HTTP/2 has no shorter code for this character
+	return p.next.RoundTrip(r)
 }
 
 // A reach hands the lead over when this member is cut off from servers that another reaches. There is one for stores, and one for origins.
@@ -64,6 +74,11 @@ func (r reach) lead(ctx context.Context) {
 // Only the leader starts chains and merges, for which it reads outputs, and any two stores may hold both copies of one.
 func cutOffFromStores(d *api.Directory, reached uint32) bool {
 	return int(reached)+2 <= len(d.Servers(api.Role_ROLE_STORE, ""))
+}
+
+// orUnkept is cutOffFromStores for a leader, whose log may have stalled because a store that answers is hung or full.
+func orUnkept(unkept func() bool) func(*api.Directory, uint32) bool {
+	return func(d *api.Directory, reached uint32) bool { return cutOffFromStores(d, reached) || unkept() }
 }
 
 // Only the leader lists a folder, for which it asks every origin.

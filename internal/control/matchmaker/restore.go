@@ -109,7 +109,12 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 			lost = f.Spent
 		}
 	}
-	lost.Paced = cmp.Or(found.Forgotten, found).Registry.AllReported(queue.Mended)
+	latest := cmp.Or(found.Forgotten, found)
+	wishes := latest.Spent.Wishes
+	if latest.From == "" && !latest.Whole && !latest.Unwitnessed { // no store's log was read
+		wishes = wishes.Unknown()
+	}
+	lost.Paced, lost.Wishes = latest.Registry.AllReported(queue.Mended), wishes.Since(found.Spent.Wishes)
 	return queue.EncodeRestored(founded, lost, rand.Uint64)
 }
 

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -156,7 +157,13 @@ func (s expiring) forget(task uint64) {
 }
 
 // restored gives every task its whole time again, since the history that is lost may have put its expiry off.
-func (s expiring) restored() {
+func (s expiring) restored(keepsMs map[uint64]int64) {
+	for _, task := range slices.Sorted(maps.Keys(keepsMs)) {
+		s.change(task, func(p *Progress) {
+			p.KeepMs = keepsMs[task]
+			s.set(task, p, 0)
+		})
+	}
 	for _, task := range s.timers(expiryTimer, expiryTimer.keys().End(), math.MaxInt) {
 		s.restart(task)
 	}

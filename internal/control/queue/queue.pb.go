@@ -10,6 +10,7 @@ package queue
 
 import (
 	api "example.org/tess/api"
+	catalog "example.org/tess/internal/control/catalog"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -4575,8 +4576,10 @@ type Restored struct {
 	FoundedMs     int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"` // when the grid was made, which all of its backups agree on
 	Seeds         *api.Seeds             `protobuf:"bytes,3,opt,name=seeds,proto3" json:"seeds,omitempty"`                           // the next that a task is to get
 	RangeSeeds    *api.Seeds             `protobuf:"bytes,5,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"`
-	Versions      uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"` // the highest of a dataset that the lost history is known to have given
-	Paced         bool                   `protobuf:"varint,6,opt,name=paced,proto3" json:"paced,omitempty"`       // its leaders kept to VersionWait, as those of release 0.7 did not
+	Versions      uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"`                                                                                         // the highest of a dataset that the lost history is known to have given
+	Paced         bool                   `protobuf:"varint,6,opt,name=paced,proto3" json:"paced,omitempty"`                                                                                               // its leaders kept to VersionWait, as those of release 0.7 did not
+	KeepsMs       map[uint64]int64       `protobuf:"bytes,7,rep,name=keeps_ms,json=keepsMs,proto3" json:"keeps_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by task, where the lost history has put an expiry off, or may have; 0 is for ever
+	Shares        []*catalog.Header      `protobuf:"bytes,8,rep,name=shares,proto3" json:"shares,omitempty"`                                                                                              // the versions whose readers it has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4651,6 +4654,20 @@ func (x *Restored) GetPaced() bool {
 		return x.Paced
 	}
 	return false
+}
+
+func (x *Restored) GetKeepsMs() map[uint64]int64 {
+	if x != nil {
+		return x.KeepsMs
+	}
+	return nil
+}
+
+func (x *Restored) GetShares() []*catalog.Header {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
 }
 
 // ArchiveVisits closes the number under which visits are filed, if that is the only one. Otherwise it
@@ -5373,7 +5390,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xce\f\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a&internal/control/catalog/catalog.proto\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xce\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -5804,7 +5821,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"namesHolds\x12\x1b\n" +
 	"\tdue_holds\x18o \x03(\x04R\bdueHolds\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\xce\x01\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\xfc\x02\n" +
 	"\bRestored\x12\x1a\n" +
 	"\bthorough\x18\x01 \x01(\bR\bthorough\x12\x1d\n" +
 	"\n" +
@@ -5813,7 +5830,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\vrange_seeds\x18\x05 \x01(\v2\x0e.tess.v1.SeedsR\n" +
 	"rangeSeeds\x12\x1a\n" +
 	"\bversions\x18\x04 \x01(\x04R\bversions\x12\x14\n" +
-	"\x05paced\x18\x06 \x01(\bR\x05paced\"\x86\x01\n" +
+	"\x05paced\x18\x06 \x01(\bR\x05paced\x12?\n" +
+	"\bkeeps_ms\x18\a \x03(\v2$.tess.queue.v1.Restored.KeepsMsEntryR\akeepsMs\x12/\n" +
+	"\x06shares\x18\b \x03(\v2\x17.tess.catalog.v1.HeaderR\x06shares\x1a:\n" +
+	"\fKeepsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x86\x01\n" +
 	"\rArchiveVisits\x12\x12\n" +
 	"\x04week\x18\x01 \x01(\rR\x04week\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -5888,7 +5910,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -5950,24 +5972,26 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	nil,                      // 57: tess.queue.v1.Plan.EnvEntry
 	nil,                      // 58: tess.queue.v1.Plan.MetaEntry
 	nil,                      // 59: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 60: tess.v1.Report
-	(*api.AttemptID)(nil),    // 61: tess.v1.AttemptID
-	(api.Cause)(0),           // 62: tess.v1.Cause
-	(*api.StockedJobs)(nil),  // 63: tess.v1.StockedJobs
-	(*api.Attempt)(nil),      // 64: tess.v1.Attempt
-	(*api.Resources)(nil),    // 65: tess.v1.Resources
-	(*api.Lineage)(nil),      // 66: tess.v1.Lineage
-	(*api.File)(nil),         // 67: tess.v1.File
-	(*api.Needs)(nil),        // 68: tess.v1.Needs
-	(*api.Reused)(nil),       // 69: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 70: tess.v1.TaskSpec
-	(*api.Seeds)(nil),        // 71: tess.v1.Seeds
-	(api.Outcome)(0),         // 72: tess.v1.Outcome
-	(*api.Omission)(nil),     // 73: tess.v1.Omission
-	(*api.Part)(nil),         // 74: tess.v1.Part
-	(*api.Stored)(nil),       // 75: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 76: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 77: tess.v1.Upload
+	nil,                      // 60: tess.queue.v1.Restored.KeepsMsEntry
+	(*api.Report)(nil),       // 61: tess.v1.Report
+	(*api.AttemptID)(nil),    // 62: tess.v1.AttemptID
+	(api.Cause)(0),           // 63: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 64: tess.v1.StockedJobs
+	(*api.Attempt)(nil),      // 65: tess.v1.Attempt
+	(*api.Resources)(nil),    // 66: tess.v1.Resources
+	(*api.Lineage)(nil),      // 67: tess.v1.Lineage
+	(*api.File)(nil),         // 68: tess.v1.File
+	(*api.Needs)(nil),        // 69: tess.v1.Needs
+	(*api.Reused)(nil),       // 70: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 71: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 72: tess.v1.Seeds
+	(api.Outcome)(0),         // 73: tess.v1.Outcome
+	(*api.Omission)(nil),     // 74: tess.v1.Omission
+	(*api.Part)(nil),         // 75: tess.v1.Part
+	(*api.Stored)(nil),       // 76: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 77: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 78: tess.v1.Upload
+	(*catalog.Header)(nil),   // 79: tess.catalog.v1.Header
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -6003,71 +6027,73 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	55, // 30: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
 	11, // 31: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
 	19, // 32: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	60, // 33: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	61, // 34: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	61, // 33: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	62, // 34: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
 	16, // 35: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
 	18, // 36: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
 	15, // 37: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
 	17, // 38: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
 	14, // 39: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
-	62, // 40: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	63, // 41: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	63, // 40: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	64, // 41: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
 	19, // 42: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
-	60, // 43: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
-	61, // 44: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	61, // 45: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	64, // 46: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	65, // 47: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	61, // 43: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	62, // 44: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	62, // 45: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	65, // 46: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	66, // 47: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
 	26, // 48: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
 	23, // 49: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
 	24, // 50: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	66, // 51: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	67, // 51: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
 	23, // 52: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
 	24, // 53: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
 	26, // 54: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	66, // 55: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	67, // 55: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
 	27, // 56: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
-	67, // 57: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	68, // 58: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	68, // 57: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	69, // 58: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
 	56, // 59: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
 	57, // 60: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	69, // 61: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	70, // 61: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
 	58, // 62: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
-	70, // 63: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	71, // 63: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
 	59, // 64: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
 	3,  // 65: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	71, // 66: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	72, // 66: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
 	27, // 67: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
 	29, // 68: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	72, // 69: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	73, // 69: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
 	19, // 70: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
 	29, // 71: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	73, // 72: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	74, // 72: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
 	31, // 73: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	74, // 74: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	75, // 74: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
 	30, // 75: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
 	0,  // 76: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	75, // 77: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	76, // 77: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
 	36, // 78: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	67, // 79: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	76, // 80: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	77, // 81: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	68, // 79: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	77, // 80: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	78, // 81: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
 	38, // 82: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	67, // 83: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	71, // 84: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	71, // 85: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
-	47, // 86: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	75, // 87: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	49, // 88: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	75, // 89: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	54, // 90: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	71, // 91: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	71, // 92: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	68, // 83: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	72, // 84: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	72, // 85: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	60, // 86: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
+	79, // 87: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
+	47, // 88: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	76, // 89: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	49, // 90: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	76, // 91: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	54, // 92: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	72, // 93: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	72, // 94: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -6111,7 +6137,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,7 +85,8 @@ func (s *step) restored(c *Restored) {
 		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
 	}
 
-	expiring{s}.restored()
+	catalog.RestoreReaders(&s.Txn, c.GetShares())
+	expiring{s}.restored(c.GetKeepsMs())
 	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
 		if c.GetThorough() {
 			s.forgetUnused(id)
@@ -166,6 +167,7 @@ type Spent struct {
 	Seeds, RangeSeeds *api.Seeds // the next; nil if it has given none, or they are unknown
 	Versions          uint64
 	Paced             bool // as in Restored
+	Wishes
 }
 
 // SpentIn reads a state.
@@ -173,7 +175,8 @@ func SpentIn(r pebble.Reader) (Spent, error) {
 	c := &Counters{}
 	_, err := record.Get(r, countersKey(), c)
 	versions, failure := catalog.HighestVersion(r)
-	return Spent{Seeds: c.GetSeeds(), RangeSeeds: c.GetRangeSeeds(), Versions: uint64(versions)}, errors.Join(err, failure)
+	wishes, unread := wishesIn(r)
+	return Spent{Seeds: c.GetSeeds(), RangeSeeds: c.GetRangeSeeds(), Versions: uint64(versions), Wishes: wishes}, errors.Join(err, failure, unread)
 }
 
 // EncodeRestored marshals the command that must be the first after a restore that may have left out some of the history.
@@ -183,5 +186,6 @@ func EncodeRestored(founded time.Time, lost Spent, newKey func() uint64) ([]byte
 	orNew := func(next *api.Seeds) *api.Seeds { return cmp.Or(next, &api.Seeds{Key: newKey()}) }
 	return Encode(&Command{Kind: &Command_Restored{&Restored{
 		Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: orNew(lost.Seeds), RangeSeeds: orNew(lost.RangeSeeds), Versions: lost.Versions, Paced: lost.Paced,
+		KeepsMs: lost.keepsMs, Shares: slices.Collect(maps.Values(lost.shares)),
 	}}})
 }

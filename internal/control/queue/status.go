@@ -32,6 +32,11 @@ type standing struct {
 // NewStatuses returns a reader that lasts as long as r, and suits one goroutine.
 func NewStatuses(r pebble.Reader) *Statuses { return statusesWithin(r, chainReach) }
 
+// OwnStatus is Status without a look at the tasks that one awaits, so a hold that comes from those shows only once a sweep has noted it.
+func OwnStatus(r pebble.Reader, task uint64, first *Progress) (*api.TaskStatus, error) {
+	return statusesWithin(r, 0).Of(task, first)
+}
+
 func statusesWithin(r pebble.Reader, reach int) *Statuses {
 	return &Statuses{r: r, awaited: map[uint64]*standing{}, reach: reach}
 }

@@ -52,6 +52,9 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 		matchmakers = append(matchmakers, replica.Member{Name: n.Name})
 	}
 	next.recallDenials(r.Forgotten, matchmakers)
+	if r.Forgotten != nil {
+		d.Withdrawn = r.Forgotten.GetWithdrawn()
+	}
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
 		return nil, err
 	}

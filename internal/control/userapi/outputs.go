@@ -101,7 +101,11 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 
 // readOriginal returns the status of a task that the caller may see and build on.
 func readOriginal(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskStatus, error) {
-	s, err := readStatus(ctx, r, task)
+	p, err := readProgress(ctx, r, task)
+	if err != nil {
+		return nil, err
+	}
+	s, err := queue.OwnStatus(r, task, p) // callers ask only whether it is done, and may do so for a thousand that await each other
 	if s.GetRetryOf() != 0 {
 		return nil, record.Refuse(record.ErrTooEarly, "task %d is a retry, and so only a part of task %d: name that one", task, s.GetRetryOf())
 	}

@@ -27,14 +27,35 @@ const (
 func pageSize(limit uint32) int { return int(min(cmp.Or(limit, defaultPage), frontend.LargestPage)) }
 
 func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskStatus, error) {
+	p, err := readProgress(ctx, r, task)
+	if err != nil {
+		return nil, err
+	}
+	s, err := queue.Status(r, task, p)
+	if err == nil && s.GetState() == queue.Done && p.GetDeliveries() == 0 && p.GetRetryOf() == 0 {
+		err = addIgnoredDelivery(r, s)
+	}
+	return s, err
+}
+
+func readProgress(ctx context.Context, r pebble.Reader, task uint64) (*queue.Progress, error) {
 	p, err := queue.ReadProgress(r, task)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkReader(ctx, task, p); err != nil {
-		return nil, err
+	return p, checkReader(ctx, task, p)
+}
+
+// addIgnoredDelivery shows one that a leader of release 0.6 has stored with the request, unread.
+func addIgnoredDelivery(r pebble.Reader, s *api.TaskStatus) error {
+	v, err := queue.Read(r, s.GetTask())
+	if err != nil {
+		return err
 	}
-	return queue.Status(r, task, p)
+	if to := v.Info.GetSpec().GetKeeping().GetDeliver(); to != "" {
+		s.Deliveries = []*api.DeliveryStatus{{To: to, State: api.DeliveryStopped, Reason: "a matchmaker of release 0.6 took the task, and knew no deliveries"}}
+	}
+	return nil
 }
 
 // Status implements api.TasksHandler.

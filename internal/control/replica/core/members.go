@@ -87,6 +87,8 @@ type join struct {
 type removal struct {
 	name string
 	done func(error)
+	// Those that stay must show by that tick that they can write, with an entry of this index. Heartbeats need no disk.
+	proof, until uint64
 }
 
 func (c *Core) noteJoin(env *Envelope) {
@@ -102,8 +104,10 @@ func (c *Core) Remove(name string, done func(error)) {
 		done(ErrNotLeader)
 	case c.applied.Membership.byName(name) == nil:
 		done(fmt.Errorf("no matchmaker is named %q", name))
+	case c.node.Propose(nil) != nil: // it is handing over
+		done(ErrNotLeader)
 	default:
-		c.leader.removals = append(c.leader.removals, removal{name, done})
+		c.leader.removals = append(c.leader.removals, removal{name, done, c.log.lastIndex() + 1, c.ticks + LeavingTicks})
 	}
 }
 
@@ -125,11 +129,11 @@ func (c *Core) hearsQuorum() bool {
 // sound reports whether id is active and has recovered.
 func (c *Core) sound(id uint64) bool { return id == c.id() || c.active(id) && !c.peers[id].behind }
 
-// canRemove reports whether m's removal can commit, and leaves a working quorum.
-func (c *Core) canRemove(m *Member) bool {
+// canRemove reports whether m's removal can commit, and leaves a working quorum that has the log up to an index.
+func (c *Core) canRemove(m *Member, index uint64) bool {
 	voters, others := c.applied.Membership.voters(), 0
 	for _, x := range c.applied.Membership.Members {
-		if x.Voter && x.Id != m.Id && c.sound(x.Id) {
+		if x.Voter && x.Id != m.Id && c.sound(x.Id) && c.progress(x.Id).Match >= index {
 			others++
 		}
 	}
@@ -166,9 +170,11 @@ func (c *Core) removeOne() bool {
 		r := l.removals[0]
 		m := members.byName(r.name)
 		switch {
-		case !c.canRemove(m):
+		case !c.canRemove(m, 0), c.ticks > r.until && !c.canRemove(m, r.proof):
 			r.done(fmt.Errorf("without %s too few matchmakers would be working; start or add one first", r.name))
 			l.removals = l.removals[1:]
+		case !c.canRemove(m, r.proof):
+			return false
 		case m.Id == c.id():
 			// The caller hears that the leader changed, and asks the next one.
 			return c.HandOver()
@@ -198,7 +204,7 @@ func (c *Core) admitOne() bool {
 			delete(joins, name) // it may be the old copy of a member that has moved, and will wait when it learns that
 		case !j.empty && j.address != old.Address && j.was != old.Id && !c.longSilent(old.Id):
 			// An old copy must not evict a member that is away for a moment.
-		case !c.active(old.Id) && c.canRemove(old):
+		case !c.active(old.Id) && c.canRemove(old, 0):
 			// A second process with the name of a working member must not evict it.
 			return c.change(pb.ConfChangeRemoveNode, old, members.with(name, nil))
 		}

@@ -143,3 +143,24 @@ func TestALeaderThatAnswersOtherCallsIsGivenLongerButNotForEver(t *testing.T) {
 		t.Error(problem)
 	}
 }
+
+func TestARemovalThatWouldRestOnAHungDiskIsRefused(t *testing.T) {
+	w := newWorld(1, 3, false)
+	problem := w.play(func() {
+		w.awaitWhole()
+		l, hung, leaver := w.leader().life, w.members[(w.leader().number+1)%3], w.members[(w.leader().number+2)%3]
+		w.runFor(3 * time.Second)
+		hung.sync = time.Minute
+		var refusal error
+		l.do(func() { l.core.Remove(leaver.name, func(err error) { refusal = err }) })
+		if w.runFor(17 * time.Second); refusal == nil {
+			violate("it was not refused")
+		}
+		w.submitOne()
+		hung.sync = 0
+		w.runFor(2 * time.Minute)
+	})
+	if problem != "" {
+		t.Error(problem)
+	}
+}
