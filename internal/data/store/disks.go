@@ -59,5 +59,5 @@ func (s *server) diskProblems() []string {
 	if set, ok := s.disk.(*packs.Set); ok {
 		return set.Problems()
 	}
-	return nil
+	return s.own.Problems()
 }

@@ -303,6 +303,8 @@ func (s *Set) Problems() (problems []string) {
 		d.mu.Lock()
 		if d.trouble != nil {
 			problems = append(problems, fmt.Sprintf("%s is out of service: %v", filepath.Dir(d.Dir), d.trouble))
+		} else if store := d.store.Load(); store != nil {
+			problems = append(problems, store.Problems()...)
 		}
 		d.mu.Unlock()
 	}

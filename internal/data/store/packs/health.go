@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.org/tess/internal/platform/pebbleio"
 )
 
@@ -24,6 +26,7 @@ type health struct {
 	mu     sync.Mutex
 	calls  map[*time.Time]bool // when those under way began
 	failed error               // the last probe's
+	short  error               // why that could not have begun a pack
 }
 
 // begin notes a call to the disk that should be short.
@@ -69,10 +72,37 @@ func (s *Store) Probe() error {
 		err = fmt.Errorf("its disk fails: %w", err)
 	}
 	err = cmp.Or(err, s.dir.InPlace())
+	short := s.tryNewFile()
 	s.health.mu.Lock()
 	defer s.health.mu.Unlock()
-	s.health.failed = err
+	s.health.failed, s.health.short = err, short
 	return err
+}
+
+// tryNewFile finds the shortages that free bytes do not show: of inodes or descriptors, by a quota, or by a limit on a file's size.
+func (s *Store) tryNewFile() error {
+	f, err := s.dir.OpenFile("packs", os.O_WRONLY|unix.O_TMPFILE, 0o600)
+	if err == nil {
+		_, err = f.WriteAt([]byte{0}, packSize)
+		f.Close()
+	}
+	if !pebbleio.Shortage(err) {
+		return nil
+	}
+	if usage, _ := s.Usage(); usage.Free == 0 { // the store says so by its room
+		return nil
+	}
+	return err
+}
+
+// Problems says so if the last Probe found that the disk takes no new objects, though it has room.
+func (s *Store) Problems() []string {
+	s.health.mu.Lock()
+	defer s.health.mu.Unlock()
+	if s.health.short == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("cannot write new files, though its disk has bytes free: %v", s.health.short)}
 }
 
 func (s *Store) writeAndRead(path string, data []byte) error {
