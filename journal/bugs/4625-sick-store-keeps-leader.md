@@ -6,8 +6,8 @@
 
 **Cause.** The leader counted the stores that answered a small call which needs no disk.
 
-**Fix.** It also looks for a member that reaches more stores when its log has been stalled for a lease. The call is padded to 10 KiB.
+**Fix.** It also looks for a member that reaches more stores when entries have waited a lease for stores whose calls have failed. It then pads its own calls to 64 KiB. A header of 10 KiB was tried first, and went out in small packets. Padding every call would take thin links for cut ones.
 
 **Test.** `TestALeaderWhoseLogHasStalledYieldsToOneThatReachesAnotherStore` and `TestAServerBehindALinkThatDropsLargePacketsIsNotReached`.
 
-**Cost.** 10 KiB to each store and origin, three times a lease.
+**Cost.** None while the log moves.

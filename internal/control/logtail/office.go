@@ -59,6 +59,8 @@ type store struct {
 	resumes  bool   // the leader's log has what it lacks
 	short    bool   // of room
 	owed     uint64 // the index up to which it is to be sent the log even if it is not chosen, since it counts as damaged until then
+	broke    bool   // its claim has failed, and it has taken nothing new since
+	best     uint64 // the most that it has held
 	lagging  bool
 	chosen   bool
 	held     uint64 // 0 unless it has acknowledged entries since it was claimed
@@ -212,7 +214,7 @@ func (o *office) inOffice() bool {
 func (o *office) lost(name string, why error) {
 	s := o.store(name)
 	s.trouble, s.held, o.refused = why, 0, o.refused || errors.Is(why, errRestored) || errors.Is(why, errOvertaken)
-	s.approved = s.approved && !objects(why)
+	s.approved, s.broke = s.approved && !objects(why), true
 	o.choose()
 }
 
@@ -282,6 +284,9 @@ func limit(small bool, committed uint64) uint64 {
 // acked notes how far a store has this leader's log.
 func (o *office) acked(name string, ack *api.TailAck) {
 	s := o.store(name)
+	if ack.Held > s.best {
+		s.best, s.broke = ack.Held, false
+	}
 	if ack.Held >= s.owed {
 		s.owed = 0
 	}

@@ -193,6 +193,18 @@ func (s *Service) Unkept() bool {
 	return s.office != nil && s.office.required() && s.office.stalled() != nil
 }
 
+// Stuck reports whether entries wait for stores whose calls have failed, though those may take each new claim.
+func (s *Service) Stuck() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := s.office
+	if o == nil || !o.required() || o.suffice(func(s *store) bool { return !s.broke }) {
+		return false
+	}
+	committed, err := s.Log.Committed(o.self.Term)
+	return err == nil && o.held < committed
+}
+
 // Room refuses new work while the stores have little room for the log. With none, not even a removal of outputs could be confirmed.
 func (s *Service) Room() error {
 	s.mu.Lock()

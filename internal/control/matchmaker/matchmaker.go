@@ -152,7 +152,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
-				stores := reach{n.Directory, orUnkept(tail.Unkept), storeProbe.count, view.storesReachedBy, nil, log.HandOver}
+				stores := reach{n.Directory, orStuck(tail.Stuck), storeProbe.strictly(tail.Stuck), view.storesReachedBy, nil, log.HandOver}
 				disk := room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}
 				origins := reach{n.Directory, cutOffFromOrigins, originProbe.count, view.originsReachedBy, disk.unfit, log.HandOver}
 				err := runLoops(ctx, view.panics,

@@ -1,10 +1,11 @@
 package matchmaker
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,7 @@ func (p probe) count(ctx context.Context) uint32 {
 	var calls sync.WaitGroup
 	for _, server := range p.directory().Servers(p.role, "") {
 		calls.Go(func() {
-			if answers(ctx, padded{p.transport}, server.GetAddress()) {
+			if answers(ctx, p.transport, server.GetAddress()) {
 				reached.Add(1)
 			}
 		})
@@ -36,12 +37,23 @@ func (p probe) count(ctx context.Context) uint32 {
 	return reached.Load()
 }
 
+// strictly returns count for a leader. While its log gets nowhere though enough stores answer, they must take a large call too.
+func (p probe) strictly(stuck func() bool) func(context.Context) uint32 {
+	return func(ctx context.Context) uint32 {
+		if reached := p.count(ctx); reached < 2 || !stuck() {
+			return reached
+		}
+		return probe{p.role, p.directory, padded{p.transport}}.count(ctx)
+	}
+}
+
 // padded makes a call larger than any packet, so that a link which drops large ones counts as cut.
 type padded struct{ next http.RoundTripper }
 
 func (p padded) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
-	r.Header.Set("Tess-Padding", strings.Repeat("~", 10<<10)) // HTTP/2 has no shorter code for this character
+	const size = 64 << 10 // TLS sends its first 40 KB or so in small records
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(make([]byte, size))), size
 	return p.next.RoundTrip(r)
 }
 
@@ -76,9 +88,9 @@ func cutOffFromStores(d *api.Directory, reached uint32) bool {
 	return int(reached)+2 <= len(d.Servers(api.Role_ROLE_STORE, ""))
 }
 
-// orUnkept is cutOffFromStores for a leader, whose log may have stalled because a store that answers is hung or full.
-func orUnkept(unkept func() bool) func(*api.Directory, uint32) bool {
-	return func(d *api.Directory, reached uint32) bool { return cutOffFromStores(d, reached) || unkept() }
+// orStuck is cutOffFromStores for a leader, whose log may have stalled because a store that answers is hung or full.
+func orStuck(stuck func() bool) func(*api.Directory, uint32) bool {
+	return func(d *api.Directory, reached uint32) bool { return cutOffFromStores(d, reached) || stuck() }
 }
 
 // Only the leader lists a folder, for which it asks every origin.

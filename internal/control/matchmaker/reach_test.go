@@ -104,21 +104,21 @@ func TestALeaderYieldsToOneThatReachesMoreOriginsAndCouldKeepTheLead(t *testing.
 func TestALeaderWhoseLogHasStalledYieldsToOneThatReachesAnotherStore(t *testing.T) {
 	d := &api.Directory{Nodes: slices.Repeat([]*api.Node{{Role: api.Role_ROLE_STORE}}, 3)}
 	for _, stalled := range []bool{false, true} {
-		if orUnkept(func() bool { return stalled })(d, 2) != stalled {
+		if orStuck(func() bool { return stalled })(d, 2) != stalled {
 			t.Errorf("with its log stalled: %t, it counts as cut off: %t", stalled, !stalled)
 		}
 	}
 }
 
 func TestAServerBehindALinkThatDropsLargePacketsIsNotReached(t *testing.T) {
-	for largest, want := range map[int]uint32{9000: 0, 1 << 20: 1} {
+	for largest, want := range map[int]uint32{9000: 0, 1 << 20: 2} {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			if sent, _ := httputil.DumpRequest(r, true); len(sent) > largest {
 				panic(http.ErrAbortHandler)
 			}
 		}))
-		d := &api.Directory{Nodes: []*api.Node{{Role: api.Role_ROLE_STORE, Address: server.Listener.Addr().String()}}}
-		if got := (probe{api.Role_ROLE_STORE, func() *api.Directory { return d }, server.Client().Transport}).count(t.Context()); got != want {
+		d := &api.Directory{Nodes: slices.Repeat([]*api.Node{{Role: api.Role_ROLE_STORE, Address: server.Listener.Addr().String()}}, 2)}
+		if got := (probe{api.Role_ROLE_STORE, func() *api.Directory { return d }, server.Client().Transport}).strictly(func() bool { return true })(t.Context()); got != want {
 			t.Errorf("with packets of up to %d bytes it reaches %d", largest, got)
 		}
 		server.Close()
