@@ -54,10 +54,3 @@ func (s *server) close() (err error) {
 	}
 	return errors.Join(s.own.MoveTo(next), next.Close())
 }
-
-func (s *server) diskProblems() []string {
-	if set, ok := s.disk.(*packs.Set); ok {
-		return set.Problems()
-	}
-	return s.own.Problems()
-}

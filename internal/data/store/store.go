@@ -175,7 +175,7 @@ func (s *server) status() *api.NodeStatus {
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}
-	status.Problems, status.FindsSlow = slices.Concat(status.Problems, s.diskProblems(), s.vigilProblems(usage), s.tail.Problems()), s.racer.Paces.Outliers()
+	status.Problems, status.FindsSlow = slices.Concat(status.Problems, s.disk.Problems(), s.vigilProblems(usage), s.tail.Problems()), s.racer.Paces.Outliers()
 	if n := lacking[secondSite]; n > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs whose copies are all at one site", n))
 	}

@@ -40,6 +40,7 @@ type Disks interface { //nolint:interfacebloat // It is the whole of a Store.
 
 	Usage() (Usage, error)
 	Probe() error
+	Problems() []string
 	Sick(limit time.Duration) error
 	Close() error
 }
