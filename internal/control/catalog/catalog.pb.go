@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_ProvenAppend
 	//	*Command_Aliases
 	//	*Command_Gone
+	//	*Command_Dispute
 	//	*Command_Warm
 	//	*Command_Share
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -150,6 +151,15 @@ func (x *Command) GetGone() *Gone {
 	return nil
 }
 
+func (x *Command) GetDispute() *Dispute {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Dispute); ok {
+			return x.Dispute
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetWarm() string {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Warm); ok {
@@ -200,6 +210,10 @@ type Command_Gone struct {
 	Gone *Gone `protobuf:"bytes,8,opt,name=gone,proto3,oneof"`
 }
 
+type Command_Dispute struct {
+	Dispute *Dispute `protobuf:"bytes,9,opt,name=dispute,proto3,oneof"` // needs queue.Mended
+}
+
 type Command_Warm struct {
 	Warm string `protobuf:"bytes,20,opt,name=warm,proto3,oneof"` // a user expects to read this dataset soon
 }
@@ -221,6 +235,8 @@ func (*Command_ProvenAppend) isCommand_Kind() {}
 func (*Command_Aliases) isCommand_Kind() {}
 
 func (*Command_Gone) isCommand_Kind() {}
+
+func (*Command_Dispute) isCommand_Kind() {}
 
 func (*Command_Warm) isCommand_Kind() {}
 
@@ -339,6 +355,75 @@ func (x *Share) GetRequest() *api.ShareDatasetRequest {
 	return nil
 }
 
+// A Dispute says that an origin's copy of a file differs from the one that has been read.
+type Dispute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Origin        string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Over          bool                   `protobuf:"varint,4,opt,name=over,proto3" json:"over,omitempty"` // it no longer does
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Dispute) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Dispute) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Dispute) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Dispute) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
 // Gone is an admin's word that an origin no longer has some paths of the archive.
 type Gone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +435,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +447,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +460,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Gone) GetOrigin() string {
@@ -402,7 +487,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +499,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +512,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Forget) GetObjects() string {
@@ -448,7 +533,7 @@ type Tombstoned struct {
 
 func (x *Tombstoned) Reset() {
 	*x = Tombstoned{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +545,7 @@ func (x *Tombstoned) String() string {
 func (*Tombstoned) ProtoMessage() {}
 
 func (x *Tombstoned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +558,7 @@ func (x *Tombstoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstoned.ProtoReflect.Descriptor instead.
 func (*Tombstoned) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tombstoned) GetObjects() string {
@@ -509,7 +594,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +606,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +619,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Append) GetOwner() string {
@@ -629,7 +714,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +726,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +739,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seal) GetAdmin() bool {
@@ -765,7 +850,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +862,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +875,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Source) GetTask() uint64 {
@@ -819,7 +904,7 @@ type Variant struct {
 
 func (x *Variant) Reset() {
 	*x = Variant{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +916,7 @@ func (x *Variant) String() string {
 func (*Variant) ProtoMessage() {}
 
 func (x *Variant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +929,7 @@ func (x *Variant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variant.ProtoReflect.Descriptor instead.
 func (*Variant) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Variant) GetDataset() string {
@@ -884,7 +969,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +981,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +994,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Header) GetId() uint64 {
@@ -971,7 +1056,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1068,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1081,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Place) GetRegistrations() []*Registration {
@@ -1023,7 +1108,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1120,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1133,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Registration) GetFile() uint64 {
@@ -1127,7 +1212,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1224,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1237,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Page) GetFiles() []uint64 {
@@ -1195,7 +1280,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1292,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1305,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -1255,7 +1340,7 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xef\x03\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xa5\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
@@ -1264,7 +1349,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forget\x12>\n" +
 	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppend\x123\n" +
 	"\aaliases\x18\a \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\aaliases\x12+\n" +
-	"\x04gone\x18\b \x01(\v2\x15.tess.catalog.v1.GoneH\x00R\x04gone\x12\x14\n" +
+	"\x04gone\x18\b \x01(\v2\x15.tess.catalog.v1.GoneH\x00R\x04gone\x124\n" +
+	"\adispute\x18\t \x01(\v2\x18.tess.catalog.v1.DisputeH\x00R\adispute\x12\x14\n" +
 	"\x04warm\x18\x14 \x01(\tH\x00R\x04warm\x12.\n" +
 	"\x05share\x18\x1e \x01(\v2\x16.tess.catalog.v1.ShareH\x00R\x05shareB\x06\n" +
 	"\x04kind\"J\n" +
@@ -1274,7 +1360,12 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\"p\n" +
 	"\x05Share\x12/\n" +
 	"\x06caller\x18\x01 \x01(\v2\x17.tess.catalog.v1.CallerR\x06caller\x126\n" +
-	"\arequest\x18\x02 \x01(\v2\x1c.tess.v1.ShareDatasetRequestR\arequest\"4\n" +
+	"\arequest\x18\x02 \x01(\v2\x1c.tess.v1.ShareDatasetRequestR\arequest\"]\n" +
+	"\aDispute\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x12\n" +
+	"\x04over\x18\x04 \x01(\bR\x04over\"4\n" +
 	"\x04Gone\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\"\"\n" +
@@ -1387,63 +1478,65 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: tess.catalog.v1.Command
 	(*Caller)(nil),                  // 1: tess.catalog.v1.Caller
 	(*Share)(nil),                   // 2: tess.catalog.v1.Share
-	(*Gone)(nil),                    // 3: tess.catalog.v1.Gone
-	(*Forget)(nil),                  // 4: tess.catalog.v1.Forget
-	(*Tombstoned)(nil),              // 5: tess.catalog.v1.Tombstoned
-	(*Append)(nil),                  // 6: tess.catalog.v1.Append
-	(*Seal)(nil),                    // 7: tess.catalog.v1.Seal
-	(*Source)(nil),                  // 8: tess.catalog.v1.Source
-	(*Variant)(nil),                 // 9: tess.catalog.v1.Variant
-	(*Header)(nil),                  // 10: tess.catalog.v1.Header
-	(*Place)(nil),                   // 11: tess.catalog.v1.Place
-	(*Registration)(nil),            // 12: tess.catalog.v1.Registration
-	(*Page)(nil),                    // 13: tess.catalog.v1.Page
-	(*Counters)(nil),                // 14: tess.catalog.v1.Counters
-	nil,                             // 15: tess.catalog.v1.Append.MetaEntry
-	nil,                             // 16: tess.catalog.v1.Variant.LabelsEntry
-	nil,                             // 17: tess.catalog.v1.Variant.MetaEntry
-	nil,                             // 18: tess.catalog.v1.Registration.StampsEntry
-	nil,                             // 19: tess.catalog.v1.Registration.UncomparedEntry
-	nil,                             // 20: tess.catalog.v1.Registration.PathsAtEntry
-	(*api.SetHashRequest)(nil),      // 21: tess.v1.SetHashRequest
-	(*api.ShareDatasetRequest)(nil), // 22: tess.v1.ShareDatasetRequest
-	(*api.File)(nil),                // 23: tess.v1.File
-	(*api.Dataset)(nil),             // 24: tess.v1.Dataset
+	(*Dispute)(nil),                 // 3: tess.catalog.v1.Dispute
+	(*Gone)(nil),                    // 4: tess.catalog.v1.Gone
+	(*Forget)(nil),                  // 5: tess.catalog.v1.Forget
+	(*Tombstoned)(nil),              // 6: tess.catalog.v1.Tombstoned
+	(*Append)(nil),                  // 7: tess.catalog.v1.Append
+	(*Seal)(nil),                    // 8: tess.catalog.v1.Seal
+	(*Source)(nil),                  // 9: tess.catalog.v1.Source
+	(*Variant)(nil),                 // 10: tess.catalog.v1.Variant
+	(*Header)(nil),                  // 11: tess.catalog.v1.Header
+	(*Place)(nil),                   // 12: tess.catalog.v1.Place
+	(*Registration)(nil),            // 13: tess.catalog.v1.Registration
+	(*Page)(nil),                    // 14: tess.catalog.v1.Page
+	(*Counters)(nil),                // 15: tess.catalog.v1.Counters
+	nil,                             // 16: tess.catalog.v1.Append.MetaEntry
+	nil,                             // 17: tess.catalog.v1.Variant.LabelsEntry
+	nil,                             // 18: tess.catalog.v1.Variant.MetaEntry
+	nil,                             // 19: tess.catalog.v1.Registration.StampsEntry
+	nil,                             // 20: tess.catalog.v1.Registration.UncomparedEntry
+	nil,                             // 21: tess.catalog.v1.Registration.PathsAtEntry
+	(*api.SetHashRequest)(nil),      // 22: tess.v1.SetHashRequest
+	(*api.ShareDatasetRequest)(nil), // 23: tess.v1.ShareDatasetRequest
+	(*api.File)(nil),                // 24: tess.v1.File
+	(*api.Dataset)(nil),             // 25: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
-	6,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	21, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	6,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
-	4,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
-	6,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
-	6,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
-	3,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
-	2,  // 7: tess.catalog.v1.Command.share:type_name -> tess.catalog.v1.Share
-	1,  // 8: tess.catalog.v1.Share.caller:type_name -> tess.catalog.v1.Caller
-	22, // 9: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
-	23, // 10: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	7,  // 11: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	15, // 12: tess.catalog.v1.Append.meta:type_name -> tess.catalog.v1.Append.MetaEntry
-	9,  // 13: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	8,  // 14: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
-	16, // 15: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	17, // 16: tess.catalog.v1.Variant.meta:type_name -> tess.catalog.v1.Variant.MetaEntry
-	24, // 17: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	7,  // 18: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	12, // 19: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
-	18, // 20: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
-	19, // 21: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
-	20, // 22: tess.catalog.v1.Registration.paths_at:type_name -> tess.catalog.v1.Registration.PathsAtEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
+	22, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	7,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
+	5,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
+	7,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
+	7,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
+	4,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
+	3,  // 7: tess.catalog.v1.Command.dispute:type_name -> tess.catalog.v1.Dispute
+	2,  // 8: tess.catalog.v1.Command.share:type_name -> tess.catalog.v1.Share
+	1,  // 9: tess.catalog.v1.Share.caller:type_name -> tess.catalog.v1.Caller
+	23, // 10: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
+	24, // 11: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	8,  // 12: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	16, // 13: tess.catalog.v1.Append.meta:type_name -> tess.catalog.v1.Append.MetaEntry
+	10, // 14: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	9,  // 15: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
+	17, // 16: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	18, // 17: tess.catalog.v1.Variant.meta:type_name -> tess.catalog.v1.Variant.MetaEntry
+	25, // 18: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	8,  // 19: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	13, // 20: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	19, // 21: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
+	20, // 22: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
+	21, // 23: tess.catalog.v1.Registration.paths_at:type_name -> tess.catalog.v1.Registration.PathsAtEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -1459,6 +1552,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_ProvenAppend)(nil),
 		(*Command_Aliases)(nil),
 		(*Command_Gone)(nil),
+		(*Command_Dispute)(nil),
 		(*Command_Warm)(nil),
 		(*Command_Share)(nil),
 	}
@@ -1468,7 +1562,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

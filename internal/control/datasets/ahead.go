@@ -74,11 +74,20 @@ func (svc *Service) HashAhead(ctx context.Context) {
 		end()
 	}
 	_ = h.turns.Wait()
+	svc.disputed.Clear() // another leader may end them
 }
 
 // work starts readings until the round ends, so that a dataset which has become urgent waits no longer than that.
 func (h *hasher) work(ctx, round context.Context) error {
-	datasets, err := frontend.Read(round, h.Front, byUrgency)
+	datasets, err := frontend.Read(round, h.Front, func(r pebble.Reader) ([]*catalog.Header, error) {
+		if err := catalog.EachDispute(r, func(d *catalog.Dispute) bool { // an earlier leader's
+			h.audited.LoadOrStore(auditedCopy{d.GetFile(), d.GetOrigin()}, false)
+			return true
+		}); err != nil {
+			return nil, err
+		}
+		return byUrgency(r)
+	})
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
-	"example.org/tess/internal/control/record"
 )
 
 // An origin that was down when a file with no checksum was added, or that joined later, had no say in its hash. This file compares its copy after all.
@@ -105,14 +104,14 @@ func (h *hasher) audit(ctx context.Context, s *sweep, f unhashed) {
 		_, wasUnlike := h.audited.Load(its)
 		if outcome == api.HashAheadResponse_OUTCOME_UNSPECIFIED {
 			switch answers := h.finalHashes(ctx, []*api.Node{origin}, f.File, nil); {
-			case len(answers) == 0:
+			case len(answers) == 0, wasUnlike && (answers[0].GetUnproven() || answers[0].GetNoFolder()):
 				outcome = api.HashAheadResponse_OUTCOME_NOT_NOW
 			case answers[0].GetFailed():
 				outcome = api.HashAheadResponse_OUTCOME_NOT_THIS
 			case len(answers[0].GetHash()) > 0 && (wasUnlike || !bytes.Equal(answers[0].GetHash(), f.GetHash())):
 				if h.ask(ctx, origin, &api.HashAheadRequest{File: f.File, Lead: true}) != api.HashAheadResponse_OUTCOME_UNSPECIFIED {
 					h.audited.Store(its, false)
-					h.disputed.Store(its, f.GetPath())
+					h.noteDispute(ctx, &catalog.Dispute{File: its.file, Origin: its.origin, Path: f.GetPath()})
 					h.comeBack(s, unlikeLeases)
 					continue
 				}
@@ -122,26 +121,10 @@ func (h *hasher) audit(ctx context.Context, s *sweep, f unhashed) {
 			h.putOff(s, f, origin, outcome)
 			return
 		}
-		h.audited.Store(its, true)
-		h.disputed.Delete(its)
-	}
-}
-
-// HasDisputes reports whether CheckUndisputed may refuse anything.
-func (svc *Service) HasDisputes() (has bool) {
-	svc.disputed.Range(func(_, _ any) bool { has = true; return false })
-	return has
-}
-
-// CheckUndisputed refuses results that come from a file of which an origin has since shown another copy.
-func (svc *Service) CheckUndisputed(all []*api.Reads) error {
-	for key, path := range svc.disputed.Range {
-		its, _ := key.(auditedCopy)
-		origin := svc.Front.Directory().Node(its.origin)
-		if i := slices.IndexFunc(all, func(r *api.Reads) bool { return r.Has(its.file) }); i >= 0 && origin != nil && !origin.GetDraining() {
-			return record.Refuse(record.ErrTooEarly, "task %d read %q, the origin %s has other bytes for it, and nothing says which are right: "+
-				"have an admin mend that copy, or add the file again and rerun; --allow-equal-inputs skips this check too", all[i].GetTask(), path, its.origin)
+		if !wasUnlike || h.noteDispute(ctx, &catalog.Dispute{File: its.file, Origin: its.origin, Over: true}) {
+			h.audited.Store(its, true)
+		} else {
+			h.comeBack(s, unlikeLeases)
 		}
 	}
-	return nil
 }

@@ -79,10 +79,13 @@ func TestAMirrorThatWasDrainedAtFirstIsComparedWhenItIsBack(t *testing.T) {
 		_, said, code := g.Try("get", task, t.TempDir())
 		return code == 1 && strings.Contains(said, "origin-0 has other bytes")
 	})
+	g.Kill("origin-0")
+	g.Kill(must(g.Admin.Overview.Grid(t.Context(), &api.GridRequest{}))(t).GetLeader())
 	g.refuses("origin-0 has other bytes", "get", merged, "merged")
 	g.Run("get", merged, "merged", "--allow-equal-inputs")
 	g.Run("get", other, "other")
 	g.Write(g.Archive, "run/f", []byte("goof")) // as if that had been the rotten one
+	g.check(g.Start("origin-0"))
 	g.Eventually("its result to be given", func() bool { _, _, code := g.Try("get", task, t.TempDir()); return code == 0 })
 }
 

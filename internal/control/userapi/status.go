@@ -160,13 +160,13 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		}
 		lineage := newLineageReader(r)
 		lineage.brief = !req.GetCompareInputs()
-		lineage.withoutReads = lineage.brief || !svc.Datasets.HasDisputes()
+		lineage.withoutReads = lineage.brief || !svc.Datasets.HasDisputes(r)
 		if status.GetState() != queue.Done {
 			lineage.unfinished = req.GetTask()
 		}
 		all, err := lineage.readAll([]uint64{req.GetTask()})
 		if err == nil && !lineage.withoutReads {
-			err = svc.Datasets.CheckUndisputed(all.GetReads())
+			err = svc.Datasets.CheckUndisputed(r, all.GetReads())
 		}
 		resp.Lineage, equal = visible(ctx, r, all, status.GetUser()), all.GetEqualInputs()
 		return resp, err
