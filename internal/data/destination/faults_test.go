@@ -188,3 +188,34 @@ func TestAListingThatS3CutsShortShowsNoFolderEmpty(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// noting keeps each request that could take a name away.
+type noting struct {
+	http.RoundTripper
+	sent *[]*http.Request
+}
+
+func (n noting) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Method == "MOVE" || req.Method == http.MethodDelete {
+		*n.sent = append(*n.sent, req)
+	}
+	return n.RoundTripper.RoundTrip(req)
+}
+
+func TestRealXRootDClusterKeepsTheManifestFromALateRequest(t *testing.T) {
+	t.Parallel()
+	f, list := folderAt(t, remotetest.XRootDCluster(t)), Small("list", []byte("new"))
+	f.path = "skim"
+	check(t, f.Put(t.Context(), Small("list", []byte("old")), false))
+	client, sent := f.backend.(*webDAV).client, new([]*http.Request)
+	plain := client.Transport
+	client.Transport = noting{plain, sent}
+	for range 3 { // so that it comes back to a data server
+		check(t, f.Replace(t.Context(), list, agree))
+	}
+	for _, late := range *sent {
+		resp, err := plain.RoundTrip(late.Clone(t.Context()))
+		check(t, err)
+		check(t, errors.Join(resp.Body.Close(), f.Check(t.Context(), list.File)))
+	}
+}

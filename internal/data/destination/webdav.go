@@ -70,6 +70,11 @@ func (f *Folder) IsSpread() bool {
 }
 
 func (d *webDAV) write(ctx context.Context, w write) (err error) {
+	if w.mayReplace != nil && d.xrootd.Load() && d.redirects.Load() {
+		if d, err = d.holderOf(ctx, w.name); err != nil {
+			return err
+		}
+	}
 	if err = d.stage(ctx, w); err == nil {
 		err = d.move(ctx, w)
 	}
@@ -77,6 +82,26 @@ func (d *webDAV) write(ctx context.Context, w write) (err error) {
 		cleanUp(ctx, func(ctx context.Context) error { return d.remove(ctx, w.part) })
 	}
 	return err
+}
+
+// holderOf returns the data server of a cluster that has a file. There one rename replaces it, and no deletion is sent that could arrive late.
+// It returns the cluster itself if its data servers may serve only what the manager has signed.
+func (d *webDAV) holderOf(ctx context.Context, name string) (*webDAV, error) {
+	found, err := d.call(ctx, request{method: http.MethodHead, url: d.url(name)})
+	if err != nil {
+		return nil, err
+	}
+	at, base := found.Request.URL, d.base
+	if at.Host == base.Host || at.Scheme != base.Scheme || path.Clean(at.Path) != path.Clean(d.url(name).Path) || at.RawQuery != "" {
+		return d, nil
+	}
+	base.Host = at.Host
+	holder := &webDAV{server: server{d.client, base, func(req *http.Request) error {
+		req.Header["Authorization"] = found.Request.Header["Authorization"] // no more than the redirect has entrusted to it
+		return nil
+	}, func(*http.Response) {}}}
+	holder.xrootd.Store(true)
+	return holder, nil
 }
 
 func (d *webDAV) stage(ctx context.Context, w write) error {
