@@ -6,4 +6,13 @@
 
 **Why it is open.** With one site left, a grid can either commit there or commit nothing. It is promised to work on after the loss of a site, so no placement gives both. The loss takes a second site's failure before repair.
 
+**What was tried.** [A patch](../two-regions.patch) made every commit wait for a second site, and counted a region as one site.
+
+| Run | Result | The promise that it broke |
+|---|---|---|
+| `store.TestALostSiteIsRepairedAroundAndThenBackTo` | No upload was taken once the one store of the second site had stopped. | Two stores are enough for progress. |
+| `e2e.TestOutputsCommitAndAreReadWithinTheirRegion` | The task did not end in two minutes. | A region with stores at two sites keeps its outputs off its link. |
+
+An output cannot both stay off its region's link and outlive the region. The operator chooses: with stores at only one of a region's sites, each output has a copy there and one at the centre.
+
 **Test.** `TestAnOutputIsAtTwoSitesWhenItGetsItsReceipts` is expected to fail.

@@ -7,6 +7,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/platform/outlier"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -82,4 +84,25 @@ func TestAnOrderDoesNotWaitForThoseOfAnotherSource(t *testing.T) {
 	if sent := slow.sent.Load(); sent > 100*block {
 		t.Errorf("it waited for %d bytes of the first", sent)
 	}
+}
+
+func TestAWaitForADestinationIsNotHeldAgainstTheStore(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 1<<30)
+	c, entry := r.caches["c0"], r.add(block).entry
+	r.origins[0].answer(func(_ context.Context, _ content.Request, out *content.Sender) error { // as a store does whose destination hangs
+		out.Stalled(true)
+		return context.DeadlineExceeded
+	})
+	u, servers := c.sources(entry)
+	store := &api.Node{Name: servers[0].GetName(), Address: servers[0].GetAddress(), Role: api.Role_ROLE_STORE}
+	fetch, err := content.NewFetch(entry, "")
+	if fetch.Patience = time.Minute; err != nil || c.awaitReady(u, store, entry, fetch, true) == nil {
+		t.Fatal(err)
+	}
+	_, sound := u.paces.Time(t.Context(), "sound", 0, func(outlier.Verdict) bool { return false })
+	sound.Resume()
+	_ = sound.End(nil)
+	waittest.Until(t, "the judge to look", func() bool { return u.paces.Total("sound").Calls > 0 })
+	pace := u.paces.Total(store.GetName())
+	bugtest.Shows(t, pace.Busy > 0, "4513: a sound store is called slow while a destination hangs", pace)
 }
