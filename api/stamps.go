@@ -15,6 +15,8 @@ const (
 	InodeSuffix = "/inode"
 	// WeakSuffix ends a key that says that the file could be replaced with no change to the others.
 	WeakSuffix = "/weak"
+	// UnheardStamp is a key of no origin. It says that some origin did not tell whether it has the file.
+	UnheardStamp = "/unheard"
 )
 
 // StampOrigin returns the origin that a key of File.stamps belongs to.

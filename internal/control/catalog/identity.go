@@ -280,7 +280,7 @@ func Unread(r pebble.Reader, f *api.File, claimant string) (bool, error) {
 type Past struct {
 	Copies
 	Read      bool // an entry of the file's size has a hash
-	Unstamped bool // the file is an entry that no origin has been seen with
+	Unstamped bool // the file is an entry that no origin has been seen with, or that not all have told of
 }
 
 // PastOf takes an entry or a listed file.
@@ -295,7 +295,7 @@ func PastOf(r pebble.Reader, f *api.File) (past Past, _ error) {
 		if err != nil {
 			return past, err
 		}
-		past.Unstamped = past.Unstamped || s.GetFile() == f.GetId() && len(s.GetStamps()) == 0
+		past.Unstamped = past.Unstamped || s.GetFile() == f.GetId() && (len(s.GetStamps()) == 0 || s.GetStamps()[api.UnheardStamp] != 0)
 		past.Read = past.Read || other.GetSize() == f.GetSize() && len(other.GetHash()) > 0
 	}
 	return past, nil

@@ -159,7 +159,7 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 }
 
 // fetchStamps adds to the files the stamps that origins give in time, and returns those with no adler32 of which some origin has not told.
-// Such a file gets none: that origin may have other bytes, so it must have a say, and a mirror's stamp would tie the file to what was read before.
+// If such a file has been read it gets none: that origin may have a newer version, and a mirror's stamp would tie it to the old bytes.
 func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) (unheard map[*api.File]bool, _ error) {
 	answers := svc.askStamps(ctx, files)
 	origins := svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")
@@ -169,7 +169,10 @@ func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) (unheard
 		unheard[f] = f.Adler32 == nil && slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
 			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], slices.Contains(past.Seen, n.GetName()), true)
 		})
-		return unheard[f], err
+		if unheard[f] && len(f.GetStamps()) > 0 {
+			f.Stamps[api.UnheardStamp] = 1
+		}
+		return unheard[f] && past.Read, err
 	})
 	for _, f := range unsure {
 		f.Stamps = nil

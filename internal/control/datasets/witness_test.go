@@ -102,6 +102,20 @@ func TestAMirrorThatHasBeenDownSinceAListWasAddedHasItsSay(t *testing.T) {
 	g.refuses("nothing says which is right", "wait", task)
 }
 
+func TestAnOriginThatAnsweredForAListKeepsItsSayBesideASilentOne(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b, c := g.addMirror(), g.addMirrorAs("c")
+	g.Write(b.dir, "disk/f", []byte("good"))
+	g.Write(c.dir, "disk/f", []byte("goof"))
+	g.Write(g.Work, "list", []byte("disk/f\t4\n"))
+	c.down.Store(true)
+	listed := g.add("--from", "list")
+	g.check(os.RemoveAll(b.dir + "/disk"))
+	c.down.Store(false)
+	g.awaitsCopy(listed, "disk/f")
+}
+
 func TestAListDoesNotGetOldBytesWhileTheNewAreOutOfReach(t *testing.T) {
 	t.Parallel()
 	g := start(t, func(*api.Settings) {})
