@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/moby/sys/mountinfo"
 )
 
 // ErrUnmounted says that what is written to a folder now may be hidden later.
@@ -33,10 +35,32 @@ func CheckMounted(path string) error {
 	}
 	for line := range strings.Lines(string(text)) {
 		fields := append(strings.Fields(line), "", "", "", "")
-		point, options := filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")), strings.Split(fields[3], ",")
-		if !strings.HasPrefix(fields[0], "#") && !slices.Contains(options, "noauto") && contains(point, path) && len(point) > len(on.Point) && point != "/" {
+		if strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) || slices.Contains(strings.Split(fields[3], ","), "noauto") {
+			continue
+		}
+		if point := followBeside(path, strings.ReplaceAll(fields[1], `\040`, " ")); contains(point, path) && len(point) > len(on.Point) && point != "/" {
 			return fmt.Errorf("%s %w: mount it, or if there is to be no disk there, take it out of %s", point, ErrUnmounted, table)
 		}
 	}
 	return nil
+}
+
+// followBeside follows those links in a mount point that lie in folders above a path. It touches no other mount, which might hang.
+func followBeside(path, point string) string {
+	at := "/"
+	for name := range strings.SplitSeq(point, "/") {
+		above := at
+		if at = filepath.Join(at, name); !contains(above, path) || contains(at, path) {
+			continue
+		}
+		if mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(at)); err != nil || len(mounts) > 0 {
+			continue
+		}
+		if target, err := os.Readlink(at); filepath.IsAbs(target) {
+			at = filepath.Clean(target)
+		} else if err == nil {
+			at = filepath.Join(above, target)
+		}
+	}
+	return at
 }

@@ -14,7 +14,7 @@ func TestAPathUnderAListedMountPointNeedsItsMount(t *testing.T) {
 		t.Fatal(err)
 	}
 	for line, absent := range map[string]bool{
-		`UUID=1 @/a\040b xfs defaults,nofail 0 2`: true, "host:/x\t@/a\\040b/ nfs\r": true, `x @/a\040b/new xfs`: true,
+		`UUID=1 @/a\040b xfs defaults,nofail 0 2`: true, "host:/x\t@/a\\040b/ nfs\r": true, `x @/a\040b/new xfs`: true, `x @/link/new xfs`: true,
 		`#x @/a\040b xfs`: false, `x @/a\040b xfs ro,noauto`: false, `x @/a xfs`: false, `x @/a\040b/new/store/deeper xfs`: false,
 		"x / ext4\n\nx none swap sw\nx": false,
 	} {
