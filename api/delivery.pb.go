@@ -964,6 +964,7 @@ type DeliveryOrder struct {
 	Survey        *Survey                `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`                           // if set, the order is only this
 	Mounts        []string               `protobuf:"bytes,11,rep,name=mounts,proto3" json:"mounts,omitempty"`                           // folders, from the destination's top, at which some store has seen a disk mounted
 	CopyOf        *Destination           `protobuf:"bytes,12,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`             // the order fails if the folder lacks something that it has there
+	Dropped       uint32                 `protobuf:"varint,14,opt,name=dropped,proto3" json:"dropped,omitempty"`                        // it fails if the folder has the lists of fewer sole copies
 	Finished      *Finished              `protobuf:"bytes,13,opt,name=finished,proto3" json:"finished,omitempty"`                       // it fails if the folder has a job's files, and not the manifest of such a task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1081,6 +1082,13 @@ func (x *DeliveryOrder) GetCopyOf() *Destination {
 		return x.CopyOf
 	}
 	return nil
+}
+
+func (x *DeliveryOrder) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
 }
 
 func (x *DeliveryOrder) GetFinished() *Finished {
@@ -1340,7 +1348,7 @@ type DeliveryResult struct {
 	Top           *TopView               `protobuf:"bytes,3,opt,name=top,proto3" json:"top,omitempty"`                // of a survey
 	Removed       *uint32                `protobuf:"varint,4,opt,name=removed,proto3,oneof" json:"removed,omitempty"` // jobs that the folder's manifest lacks because their outputs have been removed
 	Mounts        []string               `protobuf:"bytes,5,rep,name=mounts,proto3" json:"mounts,omitempty"`          // of a claim or a survey: as in the order, all that the store remembers
-	Compared      bool                   `protobuf:"varint,6,opt,name=compared,proto3" json:"compared,omitempty"`     // the store heeds copy_of and finished, which release 0.7 does not
+	Compared      bool                   `protobuf:"varint,6,opt,name=compared,proto3" json:"compared,omitempty"`     // the store heeds copy_of, dropped and finished, which release 0.7 does not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1491,7 @@ type Hitch struct {
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"`   // it will not pass until the owner acts, as when another file has the name
 	Unmarked      bool                   `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"` // the destination's top has no mark
+	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`   // the folder has no mark, and nothing suggests that its disk or server is away
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1543,13 @@ func (x *Hitch) GetLasting() bool {
 func (x *Hitch) GetUnmarked() bool {
 	if x != nil {
 		return x.Unmarked
+	}
+	return false
+}
+
+func (x *Hitch) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
 	}
 	return false
 }
@@ -1604,7 +1620,7 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
 	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
-	"\x04task\x18\x04 \x01(\x04R\x04task\"\xdb\x03\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\xf5\x03\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1620,7 +1636,8 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x06survey\x18\n" +
 	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\x12\x16\n" +
 	"\x06mounts\x18\v \x03(\tR\x06mounts\x12-\n" +
-	"\acopy_of\x18\f \x01(\v2\x14.tess.v1.DestinationR\x06copyOf\x12-\n" +
+	"\acopy_of\x18\f \x01(\v2\x14.tess.v1.DestinationR\x06copyOf\x12\x18\n" +
+	"\adropped\x18\x0e \x01(\rR\adropped\x12-\n" +
 	"\bfinished\x18\r \x01(\v2\x11.tess.v1.FinishedR\bfinished\"<\n" +
 	"\bFinished\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1c\n" +
@@ -1659,11 +1676,12 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\tConsigned\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x12%\n" +
 	"\x05files\x18\x02 \x03(\v2\x0f.tess.v1.MemberR\x05files\x12\x10\n" +
-	"\x03cut\x18\x03 \x03(\tR\x03cut\"U\n" +
+	"\x03cut\x18\x03 \x03(\tR\x03cut\"o\n" +
 	"\x05Hitch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\alasting\x18\x02 \x01(\bR\alasting\x12\x1a\n" +
-	"\bunmarked\x18\x03 \x01(\bR\bunmarked2\xce\x02\n" +
+	"\bunmarked\x18\x03 \x01(\bR\bunmarked\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted2\xce\x02\n" +
 	"\aOutputs\x129\n" +
 	"\x06Export\x12\x16.tess.v1.ExportRequest\x1a\x17.tess.v1.DeliveryStatus\x12-\n" +
 	"\x04Keep\x12\x14.tess.v1.KeepRequest\x1a\x0f.tess.v1.Expiry\x126\n" +

@@ -168,3 +168,39 @@ func TestADestinationMovesAwayFromStorageThatHangs(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnOpenDeliveryDoesNotMoveAwayFromItsOnlyCopies(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.halfDelivered("--drop-copies")
+	must(0, errors.Join(os.CopyFS(next, os.DirFS(g.disk)), os.RemoveAll(next+"/skim/0"), os.RemoveAll(next+"/skim/.tess-lists"), os.Rename(g.disk, g.disk+".moved")))
+	if g.moveTo(t.Context(), next) == nil {
+		t.Fatal("it has moved to a stale copy")
+	}
+	must(0, g.moveTo(t.Context(), g.disk+".moved"))
+}
+
+func TestOnlyCopiesThatCannotBeReadAreNotTakenForDeleted(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim")
+	g.submit("echo >o", "--wait", "--deliver", "disk:group/left", "--drop-copies")
+	must(0, errors.Join(os.CopyFS(next+"/skim", os.DirFS(g.disk+"/skim")), os.RemoveAll(g.disk+"/group"), os.Symlink("group", g.disk+"/group")))
+	if g.moveTo(t.Context(), next) == nil {
+		t.Error("it has moved")
+	}
+}
+
+func TestADestinationReturnsToItsURLWhateverUsersHaveDeleted(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim")
+	must(0, os.Remove(g.disk+"/skim/manifest.json"))
+	layout := must(g.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetLayout()
+	g.amend(func(l *api.Layout) { l.Destinations = nil })
+	if _, err := g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout}); err != nil {
+		t.Error(err)
+	}
+}

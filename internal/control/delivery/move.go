@@ -177,26 +177,40 @@ func leftBehind(d *queue.Delivery, why error) error {
 // try has an order carried out in a delivery's folder.
 func (m move) try(ctx context.Context, d *queue.Delivery, order *api.DeliveryOrder) error {
 	order.Folder, order.Owner = d.GetFolder()+order.GetFolder(), results.Mark(d.GetTask(), m.Front.Node.Authority().Certificate)
+	var deleted []bool
 	_, err := m.inTurn(ctx, order.GetDestination(), nil, func(store string) error {
 		result, err := m.ask(ctx, store, order, nil)
-		if err == nil && (order.GetCopyOf() != nil || order.GetFinished() != nil) && !result.GetCompared() {
+		deleted = append(deleted, result.GetHitch().GetDeleted())
+		if err == nil && (order.GetCopyOf() != nil || order.GetFinished() != nil || order.GetDropped() > 0) && !result.GetCompared() {
 			return fmt.Errorf("%s must be upgraded before it can tell", store)
 		}
 		return err
 	})
+	if len(deleted) > 0 && !slices.Contains(deleted, false) {
+		return deletion{err}
+	}
 	return err
 }
 
+// A deletion says that no store which was asked finds a folder, or sees a reason to doubt that.
+type deletion struct{ error }
+
 // check says why a delivery forbids the move, if it does.
 func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
+	if m.from == nil && cmp.Or(d.GetUrl(), m.to.GetUrl()) == m.to.GetUrl() { // for all that is known, it returns to where it was
+		return nil
+	}
 	try := func(order *api.DeliveryOrder) error { return m.try(ctx, d, order) }
 	brief, cancel := context.WithTimeout(ctx, oldPatience)
 	defer cancel()
-	atOld := m.anyOld && m.try(brief, d, &api.DeliveryOrder{Destination: m.from}) == nil
-	oldAway := !m.anyOld || brief.Err() != nil
+	var atOld, deleted bool
+	if m.anyOld {
+		err := m.try(brief, d, &api.DeliveryOrder{Destination: m.from})
+		atOld, deleted = err == nil, errors.As(err, new(deletion))
+	}
 	missing := try(&api.DeliveryOrder{Destination: m.to})
 	switch probe := "/.tess-parts/" + rand.Text(); {
-	case missing != nil && (atOld || hasOnlyCopies(d) && oldAway):
+	case missing != nil && (atOld || hasOnlyCopies(d) && !deleted):
 		err = missing
 	case missing != nil: // its owner has deleted it
 	case atOld && d.GetClosed():
@@ -206,9 +220,14 @@ func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 		return fmt.Errorf("task %d is being delivered to %s, so the copy at the new url may lack jobs: let that end or give it up, and copy again; "+
 			"or else put the old url out of the stores' reach before you copy for the last time", d.GetTask(), d.To())
 	case d.GetClosed() && d.GetStopped() == "":
-		finished := &api.Finished{Task: d.GetTask()}
-		if finished.Committed, err = m.leastListed(d.GetTask()); err == nil {
+		finished := &api.Finished{Task: d.GetTask()} // with no retry, it has had only one manifest
+		if finished.Committed, err = m.count(d.GetTask(), 1, func(job *queue.Job) bool { return !job.Plan.GetIntermediate() }); err == nil {
 			err = try(&api.DeliveryOrder{Destination: m.to, Finished: finished})
+		}
+	case hasOnlyCopies(d) && !atOld:
+		order := &api.DeliveryOrder{Destination: m.to}
+		if order.Dropped, err = m.count(d.GetTask(), 0, func(job *queue.Job) bool { return job.History.GetDropped() && job.Output() != nil }); err == nil {
+			err = try(order)
 		}
 	}
 	if err != nil {
@@ -217,16 +236,16 @@ func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 	return nil
 }
 
-// leastListed returns a count of committed jobs that only the last of a task's manifests reaches.
-func (m move) leastListed(task uint64) (jobs uint32, _ error) {
+// count returns how many of a task's committed jobs are of some kind, or 0 if it has had too few retries.
+func (m move) count(task uint64, leastRetries int, counts func(*queue.Job) bool) (jobs uint32, _ error) {
 	err := m.Front.Log.View(func(r pebble.Reader) error {
 		chain, err := queue.ReadChain(r, task)
-		if err != nil || len(chain) == 1 {
+		if err != nil || len(chain) <= leastRetries {
 			return err
 		}
 		return chain.Each(0, queue.Committed, func(v *queue.View, number uint32) (bool, error) {
 			job, err := v.Job(number)
-			if err == nil && !job.Plan.GetIntermediate() {
+			if err == nil && counts(job) {
 				jobs++
 			}
 			return true, err

@@ -148,7 +148,7 @@ func hitch(err error) *api.Hitch {
 		return nil
 	}
 	return &api.Hitch{
-		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked),
+		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked), Deleted: errors.Is(err, errDeleted),
 		Lasting: errors.Is(err, destination.ErrTaken) || errors.Is(err, destination.ErrName) || errors.Is(err, errForeign) || errors.Is(err, errLost),
 	}
 }
@@ -185,6 +185,8 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 			return nil, d.look(ctx, t.patience(), t.checkCopy)
 		} else if t.order.GetFinished() != nil {
 			return nil, t.checkFinished(ctx)
+		} else if t.order.GetDropped() > 0 {
+			return nil, t.folder.CheckCount(ctx, listName(""), int(t.order.GetDropped()))
 		}
 	}
 	orders := t.order.GetConsignments()
@@ -231,9 +233,18 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 	case errors.Is(err, destination.ErrTaken):
 		return fmt.Errorf("something else is given for the folder's %s, such as a login page", mark.Name)
 	case errors.Is(err, fs.ErrNotExist) && !t.order.GetClaim():
-		return fmt.Errorf("the folder's %s is not seen from here, as if it had been removed or its disk were not mounted", mark.Name)
+		return fmt.Errorf("the folder's %s is not seen from here, %w", mark.Name, t.whyUnseen())
 	}
 	return err
+}
+
+var errDeleted = errors.New("as if it had been removed or its disk were not mounted")
+
+func (t *trip) whyUnseen() error {
+	if top := t.order.GetDestination().GetUrl(); path.IsAbs(top) && t.checkMounts(top) != nil || t.folder.IsSpread() {
+		return errors.New("as if its disk were not mounted or its server were away")
+	}
+	return errDeleted
 }
 
 // checkFree refuses to begin a folder under an empty mount point, or one with files that would pass for the task's.

@@ -48,6 +48,15 @@ func (f *Folder) CheckCopy(ctx context.Context, original *Folder, last string) e
 	return nil
 }
 
+// CheckCount fails if a subfolder has fewer entries than some. It passes over storage that cannot be listed whole.
+func (f *Folder) CheckCount(ctx context.Context, subfolder string, least int) error {
+	names, err := f.backend.list(ctx, path.Join(f.path, subfolder))
+	if unlessGone(err) == nil && !f.IsSpread() && len(names) < least {
+		return fmt.Errorf("it has %d of the %d files of %s", len(names), least, subfolder)
+	}
+	return ctx.Err()
+}
+
 // Size fails with fs.ErrNotExist for a file that is not there.
 func (f *Folder) Size(ctx context.Context, name string) (int64, error) {
 	r, size, err := f.Read(ctx, name, 0)
