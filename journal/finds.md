@@ -46,5 +46,7 @@ The core's tester used the earlier checkers, and wrote none. Their one alarm was
 | Trivial jobs a second | 1,589; 1,692; 1,536 | 1,595; 1,653; 1,349 |
 | A pilot's CPU for each, in ms | 3.7; 3.5; 3.8 | 3.7; 3.6; 4.3 |
 
-The medians are equal. In the worst run every role was slower, and the machine waited longest for its host's cores.
+A second comparison, with `bf86acd5`, gave 1,448, 1,623 and 1,568 jobs a second for 0.7.0, and 1,640, 1,675 and 1,605 with the fixes.
+
+In the table the medians are equal. In the worst run every role was slower, and the machine waited longest for its host's cores.
 These jobs send no files and save nothing, so they show neither the new checksums nor the new syncs. Those, and a night, have not been measured.

@@ -48,3 +48,22 @@ Waiting for the late cache was rejected: a dead one would then stop its files fo
 
 **The timed start.** The test needed each save of 2 s to stop its program for over 1 s. A pilot that has woken late asks for saves earlier, so the program rightly went on, and the script then slept until the test's end.
 The sequence of runs and the measured start are now tested in `pace`, with no clock and to the second. `TestNothingIsKeptOfARunThatTimesTheStart` keeps the real processes, and has no interval that can pass.
+
+## The tests that 0.7.0 had eased
+
+An independent model reviewer listed the tests that had become laxer since 0.6.0. This is what became of each.
+
+| What had been eased | Now |
+|---|---|
+| The test of the stores' ration waited for surveys. | It has its first form again, since [2663](bugs/2663-survey-passes-ration.md) is fixed. |
+| A restore's slow links were mended after 20 s. | [2391](bugs/2391-state-starts-again.md) is fixed, and has tests of its own. |
+| Outputs were fetched only once a second store was up. | See [2392](bugs/2392-new-leader-refuses-reads.md). |
+| Three tests failed when starved. | Their causes are above. |
+| The checker did not count work that was lost across a cut. | It does. |
+| Stores' test disks are in memory, where syncs cost nothing. | They stay there, since a real disk that other tests share is at times rightly taken for a hung one. [3110](bugs/3110-rename-not-synced.md) tests the syncs on a model of a power cut. |
+| A handout's test had no lower bound on repeated steps. | It has that bound again. |
+| Test grids kill their matchmakers at the end. | `TestMatchmakersThatAreStoppedTogetherExitCleanlyAndKeepAll` tries the clean stop, and checks the exit codes, which the old endings never did. |
+| Race tests no longer expect attempt 2. | They expect the racer's own number, which is as strict. |
+| A test of surplus copies allows a third good one. | It stays so. A repair may rightly make one, and no promise forbids it. |
+| A relief is awaited only until the reserve is free, a Python case masks `TMPDIR`, staged bytes are counted with no reader, and the control benchmark's outputs have one byte. | They stay so. By reading, what each leaves out breaks no promise. |
+| CI runs fewer tests at once. | It stays so. Overload has [its own account](overload.md). |

@@ -62,3 +62,12 @@ One machine was lost after the night, so the record lacks one cache's loans. No 
 
 1. Through power cuts during a cut, no job committed twice and no result was found wrong. Saves did not survive until they were synced.
 2. The model holds for the first 90% of the jobs, though the real caches were not limited as its are. In the tail, where only links matter, the real night took a fifth longer. How much of that the stuck window explains was not measured.
+
+## The harsh night on one machine
+
+`tessbench generate harsh-night 18302 DIR --scale 0.2 --regions 4 --length 2 --data 0.4` has the same round trips, cuts and outages, beside the heavy night's own faults, crashes and throttles. Their times had not been recorded, so only their order and lengths are the same.
+Kills stand in for power cuts, and cannot show a missing sync. The first run was of `903c522a`, on 200 slots, while other work saturated the machine for 38% of the time.
+
+All 1,772 sound jobs committed, at 1.53 times the bound, and the checker found no violation of P1 to P5. **Its verdict was still a failure,** for one job under P6.
+That job had finished behind the cut. Its region's servers were killed 4 s after the cut, and were back 8 s later. The leader stopped the attempt that had started afresh elsewhere only 19 s after that, where the checker allows five leases of 3 s from the end of the cut.
+That attempt had computed for 1.3 s, and the job then went on from its furthest save. The cause of the delay was not traced. It looks like [4301](bugs/4301-further-save-not-awaited.md).

@@ -225,8 +225,9 @@ func TestAHandoutsSavesOutliveItsPilot(t *testing.T) {
 	ts.admit(func(string) bool { return true })
 	restart(t, g, pilot)
 	g.Run("wait", task, "--timeout", "2m")
-	if ran, _ := ts.count(); ran > 3*jobs+2*4 {
-		t.Errorf("%d steps ran again", ran-3*jobs)
+	names, again := ts.count() // a step has a second name as a handout's
+	if repeated := names - 3*jobs + len(again); repeated < 4 || repeated > 2*4 {
+		t.Errorf("%d steps ran again", repeated)
 	}
 }
 

@@ -81,25 +81,25 @@ func (p purse) balance() (left schedule.Budget, guessed float64) {
 }
 
 // overdraws notes the price of a pilot that is not yet counted, and reports whether it must leave to keep its site's budget.
-// That is so if it started after its factory's stake had lapsed and gone to others. One that has work is never sent away.
+// That is so if the budget was lowered, or its factory's stake went to others, while it waited. One that has work is never sent away.
 func (ss *sites) overdraws(p *pilot) bool {
 	m, s := p.request.GetMachine(), p.site
 	if m == nil || m.PerHour == nil || p.tally.pilots > 0 || !priced(&api.Holding{PerHour: m.GetPerHour()}) {
 		return false
 	}
+	cores, perHour := float64(m.GetTotal().GetCores()), m.GetPerHour()
 	for _, factory := range slices.AppendSeq(slices.Collect(maps.Keys(s.factories)), maps.Keys(s.silent)) {
-		if madeBy(factory, p.name) {
-			return false
+		if madeBy(factory, p.name) { // whose stake has counted it
+			cores, perHour = 0, 0
 		}
 	}
-	cores := float64(m.GetTotal().GetCores())
-	s.price = max(s.price, m.GetPerHour()/max(cores, 1))
+	s.price = max(s.price, perHour/max(cores, 1))
 	shared := purse{ss, ss.dir.Budget(s.name)}
 	if shared.Budget == nil || len(p.attempts) > 0 {
 		return false
 	}
 	left, _ := shared.balance()
-	return cores > left.Cores || m.GetPerHour() > left.PerHour+1e-9
+	return cores > left.Cores || perHour > left.PerHour+1e-9
 }
 
 // grant gives f, which has just made an offer, its part of what is left. The other factories' parts are kept for their next offers.

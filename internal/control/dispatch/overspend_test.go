@@ -34,6 +34,8 @@ func TestAPilotThatOutlivesItsFactorysStakeJoinsOnlyWithinTheBudget(t *testing.T
 		expect("if it was started by hand", shared.arrival("silent", nil), false)
 		shared.get("silent").silent["f"] = &factory{}
 		expect("while its factory's stake stands", late, false)
+		shared.get("silent").factories["f"] = &factory{stake: stake{holding: &api.Holding{Cores: 1, PerHour: 1}}}
+		expect("once its factory is back, and the others have taken all", late, true)
 	}
 }
 
