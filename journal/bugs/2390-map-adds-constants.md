@@ -29,6 +29,8 @@ It is a check of samples. A [second trial](4120-mean-near-zero.md) gives each ev
 | A spread of two rare events | Other halves are drawn until one has both. |
 | Any number, once looking at large answers had used up its time | Plain numbers and arrays are always looked at. |
 
+A count of events from a list of their numbers does not grow with copies either, and the first version refused it. It is now told by its vanishing when the events are numbered anew.
+
 **Still open.** A rare place of a longer array, and a number that no call of the trial fills. No check can end the kind, since any function may be a sum on all samples but one. Refusing every number without a `reduce=` would, but it would break every program that follows the manual. Trying every range that fills a new bin would make ordinary histograms take about seven times as long. Counts that come only from a fixed seed, which every range repeats, may be refused.
 
 **Test.** `test_trials.py` and `test_sums.py`, which has the expected failure. Ten sessions of `test_checks.py` counted ranges, and now do so with a `reduce` of their own.

@@ -124,10 +124,13 @@ def _lagging(once: object, often: object, times: int) -> set[tuple[str, float, i
     return {(way, power, at) for way, power, at in near if at in added[way]}
 
 
-def _has_moved(here: Any, later: Any) -> bool:
-    """Tell an array in which at least half of the places that were filled are now empty."""
+def _has_moved(here: Any, later: Any, suspects: list[int]) -> bool:
+    """Tell an array in which all suspects, or at least half of the places that were filled, are now empty."""
     if here is None or not (count := np.count_nonzero(here)):
         return False
+    suspects = [at for at in suspects if 0 <= at < here.size and later is not None and later.shape == here.shape]
+    if suspects and here.flat[suspects].all() and not later.flat[suspects].any():
+        return True
     return later is None or (here.shape == later.shape and bool(2 * np.count_nonzero(later[here != 0]) <= count))
 
 
@@ -293,11 +296,37 @@ class Trial:
         if found:  # copies lie further on in the file, where a function that goes by entry fills other bins, or none
             with suppress(Exception):  # the function's, at entries that the file lacks
                 here, later = (_numbers(self._call(entries, start)) for start in (0, max(len(entries), _MANY)))
-                found = {way: what for way, what in found.items() if not _has_moved(here.get(way), later.get(way))}
+                moved = {way for way in found if _has_moved(here.get(way), later.get(way), lagging.get(way, []))}
+                found = {way: what for way, what in found.items() if way not in moved}
         if found and len(entries) > 1:  # real events have the last word
             sides = [_numbers(self._call(some)) for some in (entries, entries[::2], entries[1::2])]
-            return {way: what for way, what in found.items() if not _is_sum(way, lagging.get(way, []), *sides)}
+            found = {way: what for way, what in found.items() if not _is_sum(way, lagging.get(way, []), *sides)}
+            with suppress(Exception):  # the function's, at a number that it cannot use
+                for way in self._picked(
+                    entries, sides[0], {way: lagging[way] for way in found.keys() & lagging.keys()}
+                ):
+                    del found[way]
         return found
+
+    def _picked(self, entries: Any, whole: Flat, lagging: dict[str, list[int]]) -> set[str]:
+        """Return the counts of events that are picked by their numbers, to which no copy of an event can add."""
+        spots = {way: [at for at in some if at >= 0] or [0] for way, some in lagging.items() if way in whole}
+        spots = {way: some for way, some in spots.items() if whole[way].dtype.kind in "iu"}
+        events, picked = self._events, set[str]()
+        for column in filter(None, twins.candidates(events)) if spots else ():
+            self._events = twins.renumbered(events, column)
+            try:
+                other = _numbers(self._call(entries))
+            finally:
+                self._events = events
+            picked |= {way for way in spots.keys() & other.keys() if not other[way].flat[spots[way]].any()}
+        counts = {way for way in picked if (whole[way].flat[spots[way]] == 1).all()}
+        for seed in range(8):
+            if picked - counts:
+                halves = np.array_split(np.random.default_rng(seed).permutation(entries), 2)
+                parts = [_numbers(self._call(np.sort(half))) for half in halves]
+                counts |= {way for way in picked if _is_sum(way, spots[way], whole, *parts)}
+        return counts
 
     def _halves(self, entries: Any, unfilled: set[str]) -> Iterator[Any]:
         """Yield both halves, and then others that fill what is still `unfilled`, as a spread of two events may be."""

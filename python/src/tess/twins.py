@@ -22,6 +22,10 @@ def candidates(events: Any) -> list[str]:
     return [*names[:_MOST_CANDIDATES], ""]
 
 
+def renumbered(events: Any, column: str) -> Any:
+    return ak.with_field(events, events[column] + _STRIDE, column)
+
+
 def tell_apart(events: Any, entries: Any, column: str, spacing: int) -> None:
     """Give each further copy of an entry other numbers in a column, and other last digits in those with fractions."""
     order, copies = np.argsort(entries, kind="stable"), np.zeros(len(entries), int)
