@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"mime"
 	"net/http"
@@ -91,6 +92,41 @@ func (a *attachment) Write(p []byte) (int, error) {
 	return a.w.Write(p)
 }
 
+// A relay passes a file on once, though it may be read several times from its start.
+// Only the last reading is verified, so what earlier ones passed on must be the same in it.
+type relay struct {
+	w              io.Writer
+	sent, read     int64
+	ofSent, ofRead uint32 // their checksums
+}
+
+var errChanged = errors.New("the part that has been sent was damaged")
+
+func (r *relay) Write(p []byte) (int, error) {
+	old := p[:min(int64(len(p)), r.sent-r.read)]
+	r.read, r.ofRead = r.read+int64(len(old)), crc32.Update(r.ofRead, crc32.IEEETable, old)
+	fresh := p[len(old):]
+	if len(fresh) == 0 {
+		return len(p), nil
+	} else if r.ofRead != r.ofSent {
+		return 0, errChanged
+	}
+	r.sent, r.ofSent = r.sent+int64(len(fresh)), crc32.Update(r.ofSent, crc32.IEEETable, fresh)
+	r.read, r.ofRead = r.sent, r.ofSent
+	_, err := r.w.Write(fresh)
+	return len(p), err
+}
+
+// resuming calls stream again for as long as it breaks off further on, as when a store dies.
+func resuming(w io.Writer, stream func(io.Writer) error) error {
+	for r := (&relay{w: w}); ; r.read, r.ofRead = 0, 0 {
+		before := r.sent
+		if err := stream(r); err == nil || r.sent == before {
+			return err
+		}
+	}
+}
+
 // download sends one of a committed job's files. If it does not verify, the response falls short of its length.
 func download(w http.ResponseWriter, r *http.Request, v visit) error {
 	task, job, err := v.namedJob(r.Context())
@@ -100,14 +136,22 @@ func download(w http.ResponseWriter, r *http.Request, v visit) error {
 	files, err := v.StoredFiles(r.Context(), job, job.Result())
 	at := slices.IndexFunc(files, func(f client.Output) bool { return f.Name == v.query.Get("name") })
 	if at < 0 {
-		return cmp.Or(err, badRequest("job %d.%d has no output %q", task, job.GetJob(), v.query.Get("name")))
+		return cmp.Or(inWords(err), badRequest("job %d.%d has no output %q", task, job.GetJob(), v.query.Get("name")))
 	}
 	to := &attachment{w: w, name: fmt.Sprintf("%d.%d-%s", task, job.GetJob(), strings.ReplaceAll(files[at].Name, "/", "-")), size: files[at].Size}
-	if err = v.StreamFile(r.Context(), job, job.Result(), files[at].Name, to); err == nil {
+	if err = resuming(to, func(w io.Writer) error { return v.StreamFile(r.Context(), job, job.Result(), files[at].Name, w) }); err == nil {
 		_, err = to.Write(nil)
 	}
 	if err != nil && to.begun {
 		panic(http.ErrAbortHandler)
+	}
+	return inWords(err)
+}
+
+// inWords replaces the addresses in the error of stores that are down.
+func inWords(err error) error {
+	if connect.CodeOf(err) == connect.CodeUnavailable {
+		return errors.New("the stores do not answer just now; the Grid page shows which are down")
 	}
 	return err
 }
@@ -141,6 +185,7 @@ type action struct {
 	Task               uint64
 	Job                *uint32
 	Cancelled          bool // a retry takes those too
+	LosesLogs          bool // of the jobs that are running
 }
 
 // actions lists what can be done to a task that has these counts of jobs, or to one job of it.
@@ -153,7 +198,7 @@ func actions(s *api.TaskStatus, job *uint32) (all []action) {
 			return
 		}
 		// The key makes a second click on the same button harmless.
-		all = append(all, action{verb, label, client.NewKey(), s.GetTask(), job, cancelled})
+		all = append(all, action{verb, label, client.NewKey(), s.GetTask(), job, cancelled, verb == "cancel" && s.GetRunning() > 0})
 	}
 	if s.GetFailed() > 0 {
 		offer("retry", "Retry %s failed job", s.GetFailed(), false)
@@ -177,6 +222,8 @@ func jobActions(task uint64, job client.Job) []action {
 		s.Failed = 1
 	case client.Cancelled:
 		s.Cancelled = 1
+	case client.Running:
+		s.Running = 1
 	default:
 		s.Queued = 1
 	}

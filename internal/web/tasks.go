@@ -16,6 +16,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/control/frontend"
 )
 
 const (
@@ -85,6 +86,7 @@ func taskView(ctx context.Context, v visit) (page, error) {
 		Named         *api.Job // by the search
 		Found         *jobLink // of another task
 		State, Search string
+		Actions       []action
 	}
 	view.Search = strings.TrimSpace(v.query.Get("q"))
 	var err error
@@ -92,6 +94,9 @@ func taskView(ctx context.Context, v visit) (page, error) {
 		return page{}, err
 	}
 	status := view.GetStatus()
+	if frontend.MayControl(v.who, status.GetUser()) {
+		view.Actions = actions(status, nil)
+	}
 	view.State = v.query.Get("state")
 	if !v.query.Has("state") && view.Search == "" && status.GetFailed() > 0 {
 		view.State = client.Failed
@@ -141,17 +146,28 @@ func jobView(ctx context.Context, v visit) (page, error) {
 		return page{}, err
 	}
 	view := struct {
-		Task   uint64
-		Job    client.Job
-		Shown  *api.Attempt
-		Number int // of that, from 1
-		Logs   []logView
-		NoLogs string
-		Why    *api.WhyResponse
-		Older  bool // the log is not the one that the page shows by itself
-	}{Task: task, Job: job}
-	if view.Shown, err = job.Logged(int(asked)); err == nil {
-		latest, _ := job.Logged(0)
+		Task    uint64
+		Job     client.Job
+		Shown   *api.Attempt
+		Number  int // of that, from 1
+		Logs    []logView
+		NoLogs  string
+		Why     *api.WhyResponse
+		Older   bool // the log is not the one that the page shows by itself
+		Actions []action
+	}{Task: task, Job: job, Actions: jobActions(task, job)}
+	if len(view.Actions) > 0 {
+		shown, err := v.Tasks.Show(ctx, &api.ShowRequest{Task: task})
+		if err != nil {
+			return page{}, err
+		} else if !frontend.MayControl(v.who, shown.GetStatus().GetUser()) {
+			view.Actions = nil
+		}
+	}
+	// The page stays with the first live log, and does not start again when a racer does.
+	firstLive := 1 + slices.IndexFunc(job.GetAttempts(), func(a *api.Attempt) bool { return job.Result() == nil && client.OutcomeWord(a) == client.Running })
+	if view.Shown, err = job.Logged(cmp.Or(int(asked), firstLive)); err == nil {
+		latest, _ := job.Logged(firstLive)
 		view.Older, view.Number = view.Shown != latest, slices.Index(job.GetAttempts(), view.Shown)+1
 		view.Logs, err = readLogs(ctx, v, job, view.Shown)
 	}

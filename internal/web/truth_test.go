@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/web"
 )
 
@@ -55,6 +54,20 @@ func TestAGroupMateIsOfferedNoCancel(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	task := g.As("ada", "higgs").Run("submit", "--", "sleep", "1000")
-	_, body := get(t, serveAs(t, g, "bob", "higgs")+"task?id="+task)
-	bugtest.Shows(t, strings.Contains(body, "Cancel 1 job"), "3332: the page offers a Cancel that is then refused", body)
+	for _, user := range []string{"ada", "bob"} {
+		for _, view := range []string{"task?id=", "job?job=0&task="} {
+			if status, body := get(t, serveAs(t, g, user, "higgs")+view+task); status != 200 || strings.Contains(body, "Cancel 1 job") != (user == "ada") {
+				t.Errorf("%s is shown %s", user, body)
+			}
+		}
+	}
+}
+
+func TestAJobIsFoundByItsReason(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	task, _, _ := g.As("ada").Try("submit", "--wait", "--no-hold", "--", "sh", "-c", "exit 47")
+	if _, body := get(t, serveAs(t, g, "ada")+"task?q=47&id="+strings.TrimSpace(task)); !strings.Contains(body, `id="job-0"`) {
+		t.Errorf("the page is %s", body)
+	}
 }

@@ -8,8 +8,16 @@
 
 **Fix.** It links to the whole task in place of that button. Downloads keep their folders in their names, so that steps' files differ. Two texts are mended.
 
-**Still open.** A group mate is offered buttons that are then refused. A download neither resumes nor moves to another store, a live log restarts without notice when a racer starts, and the counts do not fit a narrow screen.
+| The other faults | Now |
+|---|---|
+| A group mate was offered buttons that were then refused. | Only the owner and admins are. |
+| A download ended when its store died. | It goes on from another copy, if what was sent equals that copy's start. `Range` is still ignored on purpose: a browser could otherwise complete a file whose damage had just been found. |
+| With all stores down, a download showed an address. | It says that they do not answer. |
+| A live log started again when a racer did. | The page stays with the first attempt that is running. |
+| Cancel dropped live logs in silence. | Its button says so. |
+| The counts were out of view on a narrow screen. | The bar gives way to them. |
+| The search ignored jobs' reasons. | It finds them. |
 
-**Test.** `web.TestARetryThatHasBeenRetriedOffersNoRetry`. `TestAGroupMateIsOfferedNoCancel` is expected to fail.
+**Test.** In `internal/web`: `TestARetryThatHasBeenRetriedOffersNoRetry`, `TestAGroupMateIsOfferedNoCancel`, `TestAJobIsFoundByItsReason` and `TestADownloadGoesOnFromAnotherCopyOnlyIfItsStartWasSound`. The racer's log, the two texts and the narrow screen have no test.
 
-**Cost.** None.
+**Cost.** A job's page makes one more call while it has buttons. A download that goes on reads its start again.

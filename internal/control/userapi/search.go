@@ -56,7 +56,7 @@ func (s search) findsJob(task uint64, job *api.Job) bool {
 	if len(s) == 0 {
 		return true
 	}
-	texts := slices.Concat(job.GetInputs(), job.GetArgs(), []string{job.GetDataset()})
+	texts := slices.Concat(job.GetInputs(), job.GetArgs(), []string{job.GetDataset(), job.GetReason()})
 	for name, value := range job.GetLabels() {
 		texts = append(texts, name+"="+value)
 	}
