@@ -82,6 +82,10 @@ func TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame(t *testing.T) {
 	g.Run(extend("mc", last, "--meta=xsec=2", "--meta=sumw=27", "--replace-meta")...)
 	g.merges(map[string]string{"mc": "early late last"}, "--dataset", "mc")
 
+	for _, factor := range []string{"lumi_weight", "xsec_over_sumw"} {
+		g.Run("dataset", "add", factor, "--from-task", early, "--meta", factor+"=0.02")
+		g.refuses("would give them", extend(factor, late, "--meta", factor+"=7.5")...)
+	}
 	g.Run("dataset", "add", "inherited", "--from-task", g.skim("signal"))
 	g.refuses("would give them xsec=2", extend("inherited", late, "--meta=xsec=2")...)
 }

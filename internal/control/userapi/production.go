@@ -176,7 +176,8 @@ func (p *production) inherit(r pebble.Reader) error {
 }
 
 // totalKey matches the usual names of metadata that grows with a sample's files.
-var totalKey = regexp.MustCompile(`(?i)sum|count|events|evts|entries|files|lumi|^sow$`)
+var totalKey = regexp.MustCompile(`(?i)^(n|num|tot|total|int|gen|event|mc|[_.-])*` +
+	`(sum(of|gen|event|mc|[_.-])*(w|wgts?|weights?)2?|weights?_?sum|sow|count|events|evts?|entries|files|lumi(nosity)?)(_?(tot|total|[pf]b))?$`)
 
 func isGrownTotal(key, old, now string) bool {
 	before, errBefore := strconv.ParseFloat(old, 64)
