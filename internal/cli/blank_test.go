@@ -27,6 +27,7 @@ func TestATaskFileThatWouldRunOtherwiseIsRefused(t *testing.T) {
 		"dataset:": "dataset is empty", "dataset: []": "dataset is empty", "jobs:": "jobs is empty", "jobs: [{inputs: }]": "inputs is empty",
 		"software: ''": "software is empty", "input_task: []": "input-task is empty", "send: [a, '']": "send is empty",
 		"merge: add --title #mu {output} {parts}": "for a comment", "jobs:\n- args: a #mu --cut 5": "for a comment",
+		"jobs:\n- args: --cut\u00a025": "no-break space", "jobs:\n- args: --title '25\u00a0GeV'": "",
 		"site: [null]": "site is empty", "dataset: [~]": "dataset is empty", "jobs: [~]": "jobs is empty", "jobs:\n- {args: [a]}\n-": "jobs is empty",
 		"image: /cvmfs/r/i\nenv: {pt.min: 25}": `"pt.min" cannot be set`, "image: /cvmfs/r/i\njobs: [{env: {HOME: /x}}]": `"HOME" cannot be set`,
 		"env:\n  YEAR=2018\n  CUT=25": "or several", "env: |\n  A=1\n  B=2": "or several", "jobs: [{labels: era=B syst=up}]": "or several",

@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 // A way is a command that would make a task divisible, and what it asks of the program.
@@ -39,7 +40,7 @@ func waysToDivide(cmd *cobra.Command, spec *api.TaskSpec, warning string) (ways 
 	program := spec.GetProgram()
 	add := func(condition string, command []string, options ...string) {
 		words := slices.Concat([]string{"tess", "submit"}, typedFlags(cmd.Flags()), options, joinOptions(program), []string{"--"}, command)
-		ways = append(ways, way{condition, client.CommandLine(words)})
+		ways = append(ways, way{condition, cmdline.OneLine(words)})
 	}
 	command := slices.Clone(program.GetCommand())
 	at := slices.IndexFunc(command, func(word string) bool { return strings.Contains(word, "{input}") || strings.Contains(word, "{inputs}") })
@@ -64,7 +65,7 @@ func withArguments(command []string, word int, mark string, arguments ...string)
 	if !strings.Contains(script, " ") || word == 0 || !strings.HasPrefix(command[word-1], "-") || !strings.HasSuffix(command[word-1], "c") {
 		return slices.Concat(command, arguments)
 	}
-	at := strings.LastIndex(script, mark) + len(mark)
+	at := strings.LastIndex(strings.TrimRight(script, " \n"), mark) + len(mark)
 	at += len(script[at:]) - len(strings.TrimLeft(script[at:], `"'`))
 	return slices.Concat(command[:word], []string{script[:at] + " " + strings.Join(arguments, " ") + script[at:]}, command[word+1:])
 }

@@ -276,6 +276,8 @@ func checkJob(spec *api.TaskSpec, plan *queue.Plan, inputs int) error {
 		return invalid("the command has both {input} and {inputs}: the first runs it once per file, the second once with all")
 	case one && inputs == 0:
 		return invalid("the command has {input}, and the job has no inputs")
+	case all && inputs == 0 && len(spec.GetJobs()) > 0:
+		return invalid("the command has {inputs}, and a job has no inputs: if that is meant, put {inputs} in the other jobs' args")
 	case inputs > MaxJobInputs:
 		return invalid("a job would have more than %d inputs: split the task finer", MaxJobInputs)
 	case p.GetEntries() != "" && !one:

@@ -68,6 +68,11 @@ func Split(text string) ([]string, error) {
 				return nil, needsShell(fmt.Sprintf("%q", source(script, node)))
 			}
 		}
+		for _, part := range word.Parts {
+			if bare, ok := part.(*syntax.Lit); ok && strings.ContainsAny(bare.Value, "\u00a0\u202f") {
+				return nil, fmt.Errorf("%q has a no-break space, which does not divide words: type a plain one, or put it in quotes", bare.Value)
+			}
+		}
 		words = append(words, literal(script, word))
 	}
 	return words, nil

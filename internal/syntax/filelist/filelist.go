@@ -61,7 +61,21 @@ func Read(r io.Reader) (*List, error) {
 	if len(list.Paths)+len(list.Files) == 0 {
 		return nil, errors.New("it lists no available file, and a dataset cannot be empty")
 	}
+	if endsInTotal(list.Files) {
+		return nil, errors.New("its last line is the total of the others, and no file: remove it")
+	}
 	return list, nil
+}
+
+func endsInTotal(files []*api.File) bool {
+	if len(files) < 2 {
+		return false
+	}
+	last, sum := files[len(files)-1], int64(0)
+	for _, f := range files[:len(files)-1] {
+		sum += f.GetSize()
+	}
+	return strings.EqualFold(last.GetPath(), "total") && last.GetSize() == sum
 }
 
 func uncompressed(r io.Reader) (io.Reader, error) {

@@ -16,3 +16,11 @@ func TestADumpCountsNoReplicaTwice(t *testing.T) {
 		t.Errorf("under two: %v, %v", list, err)
 	}
 }
+
+func TestATotalIsNotTakenForAFile(t *testing.T) {
+	for size, refused := range map[string]bool{"3": true, "4": false} {
+		if _, err := Read(strings.NewReader("a\t1\nb\t2\nTotal\t" + size)); (err != nil) != refused {
+			t.Errorf("a Total of %s gave %v", size, err)
+		}
+	}
+}

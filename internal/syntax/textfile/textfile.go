@@ -77,7 +77,7 @@ func rawLines(r io.Reader) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 		scanner.Buffer(nil, int(MaxLine))
-		scanner.Split(splitLines)
+		scanner.Split(lineSplitter())
 		number := 1
 		for ; scanner.Scan(); number++ {
 			if raw := scanner.Bytes(); !utf8.Valid(raw) || bytes.IndexByte(raw, 0) >= 0 {
@@ -96,10 +96,18 @@ func rawLines(r io.Reader) iter.Seq2[Line, error] {
 	}
 }
 
-// splitLines ends a line at LF, CRLF or a lone CR.
-func splitLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
-	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && data[i] == '\r' && i+1 < len(data) && data[i+1] != '\n' {
-		return i + 1, data[:i], nil
+// lineSplitter ends a line at LF, CRLF or a lone CR. It does not search a long line's start again as more of it comes.
+func lineSplitter() bufio.SplitFunc {
+	searched := 0
+	return func(data []byte, atEOF bool) (advance int, token []byte, err error) {
+		if !atEOF && !bytes.ContainsAny(data[searched:], "\r\n") {
+			searched = len(data)
+			return 0, nil, nil
+		}
+		searched = 0
+		if i := bytes.IndexAny(data, "\r\n"); i >= 0 && data[i] == '\r' && i+1 < len(data) && data[i+1] != '\n' {
+			return i + 1, data[:i], nil
+		}
+		return bufio.ScanLines(data, atEOF)
 	}
-	return bufio.ScanLines(data, atEOF)
 }

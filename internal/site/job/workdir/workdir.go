@@ -79,9 +79,20 @@ func (w Dir) unpack(bundle local.Stamp) (Sent, error) {
 	return names, err
 }
 
+// unended is a bundle that must not end before its own mark says so. Go's reader takes the end of any member for that.
+type unended struct{ io.Reader }
+
+func (u unended) Read(p []byte) (int, error) {
+	n, err := u.Reader.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the tar file is cut short")
+	}
+	return n, err
+}
+
 func (w Dir) unpackEntries(bundle io.Reader) (Sent, error) {
 	names := Sent{}
-	for archive := tar.NewReader(bundle); ; {
+	for archive := tar.NewReader(unended{bundle}); ; {
 		var sum local.Summer
 		h, err := archive.Next()
 		if errors.Is(err, io.EOF) {
