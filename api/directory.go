@@ -138,6 +138,7 @@ func (d *Directory) Refuses(c *Claims) bool {
 		c.User() != "" && slices.Contains(d.GetBanned(), c.User()) ||
 		c.GetRole() == Role_ROLE_USER && c.GetHolder() == Claims_HOLDER_UNSPECIFIED && c.GetExpiresMs() == 0 ||
 		c.GetHolder() == Claims_HOLDER_LOGIN && d.hasLostName(c) ||
+		(c.GetRole() == Role_ROLE_PILOT || c.GetRole() == Role_ROLE_CAPABILITY) && slices.Contains(d.GetRetiredSiteTokens(), c.GetId()) ||
 		slices.ContainsFunc(c.GetAdmissions(), d.hasEnded) ||
 		c.GetKeyId() != 0 && len(d.GetKeyIds()) > 0 && c.GetKeyId() < slices.Min(d.GetKeyIds())
 }
@@ -148,6 +149,15 @@ func (d *Directory) hasLostName(login *Claims) bool {
 
 // WLCGGroups is the claim in which a WLCG provider lists a person's groups, and the scope that asks for it.
 const WLCGGroups = "wlcg.groups"
+
+// AllScopes lists those that a login asks for.
+func (p *Provider) AllScopes() []string {
+	scopes := append([]string{"openid"}, p.GetScopes()...)
+	if p.GetGroupsClaim() == WLCGGroups && !slices.Contains(scopes, WLCGGroups) {
+		scopes = append(scopes, WLCGGroups)
+	}
+	return scopes
+}
 
 // Standing is a server's state in a word: down, leader, draining or up.
 func (g *GridState) Standing(n *NodeState) string {

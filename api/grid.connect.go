@@ -26,6 +26,8 @@ const (
 	GridName = "tess.v1.Grid"
 	// AdminName is the fully-qualified name of the Admin service.
 	AdminName = "tess.v1.Admin"
+	// SecretsName is the fully-qualified name of the Secrets service.
+	SecretsName = "tess.v1.Secrets"
 	// LoginName is the fully-qualified name of the Login service.
 	LoginName = "tess.v1.Login"
 )
@@ -64,8 +66,14 @@ const (
 	AdminRotateKeyProcedure = "/tess.v1.Admin/RotateKey"
 	// AdminNoteBackupProcedure is the fully-qualified name of the Admin's NoteBackup RPC.
 	AdminNoteBackupProcedure = "/tess.v1.Admin/NoteBackup"
+	// SecretsGetPathKeyProcedure is the fully-qualified name of the Secrets's GetPathKey RPC.
+	SecretsGetPathKeyProcedure = "/tess.v1.Secrets/GetPathKey"
 	// LoginGetProviderProcedure is the fully-qualified name of the Login's GetProvider RPC.
 	LoginGetProviderProcedure = "/tess.v1.Login/GetProvider"
+	// LoginBeginDeviceProcedure is the fully-qualified name of the Login's BeginDevice RPC.
+	LoginBeginDeviceProcedure = "/tess.v1.Login/BeginDevice"
+	// LoginPollDeviceProcedure is the fully-qualified name of the Login's PollDevice RPC.
+	LoginPollDeviceProcedure = "/tess.v1.Login/PollDevice"
 	// LoginExchangeProcedure is the fully-qualified name of the Login's Exchange RPC.
 	LoginExchangeProcedure = "/tess.v1.Login/Exchange"
 )
@@ -560,9 +568,88 @@ func (UnimplementedAdminHandler) NoteBackup(context.Context, *NoteBackupRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.NoteBackup is not implemented"))
 }
 
+// SecretsClient is a client for the tess.v1.Secrets service.
+type SecretsClient interface {
+	// GetPathKey gives the key that hides the caller's local paths in the files that they send. It is the same for all tokens of one name.
+	GetPathKey(context.Context, *GetPathKeyRequest) (*PathKey, error)
+}
+
+// NewSecretsClient constructs a client for the tess.v1.Secrets service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewSecretsClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) SecretsClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	secretsMethods := File_api_grid_proto.Services().ByName("Secrets").Methods()
+	return &secretsClient{
+		getPathKey: connect.NewClient[GetPathKeyRequest, PathKey](
+			httpClient,
+			baseURL+SecretsGetPathKeyProcedure,
+			connect.WithSchema(secretsMethods.ByName("GetPathKey")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// secretsClient implements SecretsClient.
+type secretsClient struct {
+	getPathKey *connect.Client[GetPathKeyRequest, PathKey]
+}
+
+// GetPathKey calls tess.v1.Secrets.GetPathKey.
+func (c *secretsClient) GetPathKey(ctx context.Context, req *GetPathKeyRequest) (*PathKey, error) {
+	response, err := c.getPathKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SecretsHandler is an implementation of the tess.v1.Secrets service.
+type SecretsHandler interface {
+	// GetPathKey gives the key that hides the caller's local paths in the files that they send. It is the same for all tokens of one name.
+	GetPathKey(context.Context, *GetPathKeyRequest) (*PathKey, error)
+}
+
+// NewSecretsHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewSecretsHandler(svc SecretsHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	secretsMethods := File_api_grid_proto.Services().ByName("Secrets").Methods()
+	secretsGetPathKeyHandler := connect.NewUnaryHandlerSimple(
+		SecretsGetPathKeyProcedure,
+		svc.GetPathKey,
+		connect.WithSchema(secretsMethods.ByName("GetPathKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tess.v1.Secrets/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case SecretsGetPathKeyProcedure:
+			secretsGetPathKeyHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedSecretsHandler returns CodeUnimplemented from all methods.
+type UnimplementedSecretsHandler struct{}
+
+func (UnimplementedSecretsHandler) GetPathKey(context.Context, *GetPathKeyRequest) (*PathKey, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Secrets.GetPathKey is not implemented"))
+}
+
 // LoginClient is a client for the tess.v1.Login service.
 type LoginClient interface {
 	GetProvider(context.Context, *GetProviderRequest) (*Provider, error)
+	// BeginDevice and PollDevice make the device flow's two requests for the caller, so that the client's secret stays with the matchmakers.
+	BeginDevice(context.Context, *BeginDeviceRequest) (*DeviceCode, error)
+	PollDevice(context.Context, *PollDeviceRequest) (*PollDeviceResponse, error)
 	// Exchange trades the provider's ID token for a user's token.
 	Exchange(context.Context, *ExchangeRequest) (*IssueTokenResponse, error)
 }
@@ -584,6 +671,18 @@ func NewLoginClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(loginMethods.ByName("GetProvider")),
 			connect.WithClientOptions(opts...),
 		),
+		beginDevice: connect.NewClient[BeginDeviceRequest, DeviceCode](
+			httpClient,
+			baseURL+LoginBeginDeviceProcedure,
+			connect.WithSchema(loginMethods.ByName("BeginDevice")),
+			connect.WithClientOptions(opts...),
+		),
+		pollDevice: connect.NewClient[PollDeviceRequest, PollDeviceResponse](
+			httpClient,
+			baseURL+LoginPollDeviceProcedure,
+			connect.WithSchema(loginMethods.ByName("PollDevice")),
+			connect.WithClientOptions(opts...),
+		),
 		exchange: connect.NewClient[ExchangeRequest, IssueTokenResponse](
 			httpClient,
 			baseURL+LoginExchangeProcedure,
@@ -596,12 +695,32 @@ func NewLoginClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 // loginClient implements LoginClient.
 type loginClient struct {
 	getProvider *connect.Client[GetProviderRequest, Provider]
+	beginDevice *connect.Client[BeginDeviceRequest, DeviceCode]
+	pollDevice  *connect.Client[PollDeviceRequest, PollDeviceResponse]
 	exchange    *connect.Client[ExchangeRequest, IssueTokenResponse]
 }
 
 // GetProvider calls tess.v1.Login.GetProvider.
 func (c *loginClient) GetProvider(ctx context.Context, req *GetProviderRequest) (*Provider, error) {
 	response, err := c.getProvider.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BeginDevice calls tess.v1.Login.BeginDevice.
+func (c *loginClient) BeginDevice(ctx context.Context, req *BeginDeviceRequest) (*DeviceCode, error) {
+	response, err := c.beginDevice.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PollDevice calls tess.v1.Login.PollDevice.
+func (c *loginClient) PollDevice(ctx context.Context, req *PollDeviceRequest) (*PollDeviceResponse, error) {
+	response, err := c.pollDevice.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -620,6 +739,9 @@ func (c *loginClient) Exchange(ctx context.Context, req *ExchangeRequest) (*Issu
 // LoginHandler is an implementation of the tess.v1.Login service.
 type LoginHandler interface {
 	GetProvider(context.Context, *GetProviderRequest) (*Provider, error)
+	// BeginDevice and PollDevice make the device flow's two requests for the caller, so that the client's secret stays with the matchmakers.
+	BeginDevice(context.Context, *BeginDeviceRequest) (*DeviceCode, error)
+	PollDevice(context.Context, *PollDeviceRequest) (*PollDeviceResponse, error)
 	// Exchange trades the provider's ID token for a user's token.
 	Exchange(context.Context, *ExchangeRequest) (*IssueTokenResponse, error)
 }
@@ -637,6 +759,18 @@ func NewLoginHandler(svc LoginHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(loginMethods.ByName("GetProvider")),
 		connect.WithHandlerOptions(opts...),
 	)
+	loginBeginDeviceHandler := connect.NewUnaryHandlerSimple(
+		LoginBeginDeviceProcedure,
+		svc.BeginDevice,
+		connect.WithSchema(loginMethods.ByName("BeginDevice")),
+		connect.WithHandlerOptions(opts...),
+	)
+	loginPollDeviceHandler := connect.NewUnaryHandlerSimple(
+		LoginPollDeviceProcedure,
+		svc.PollDevice,
+		connect.WithSchema(loginMethods.ByName("PollDevice")),
+		connect.WithHandlerOptions(opts...),
+	)
 	loginExchangeHandler := connect.NewUnaryHandlerSimple(
 		LoginExchangeProcedure,
 		svc.Exchange,
@@ -647,6 +781,10 @@ func NewLoginHandler(svc LoginHandler, opts ...connect.HandlerOption) (string, h
 		switch r.URL.Path {
 		case LoginGetProviderProcedure:
 			loginGetProviderHandler.ServeHTTP(w, r)
+		case LoginBeginDeviceProcedure:
+			loginBeginDeviceHandler.ServeHTTP(w, r)
+		case LoginPollDeviceProcedure:
+			loginPollDeviceHandler.ServeHTTP(w, r)
 		case LoginExchangeProcedure:
 			loginExchangeHandler.ServeHTTP(w, r)
 		default:
@@ -660,6 +798,14 @@ type UnimplementedLoginHandler struct{}
 
 func (UnimplementedLoginHandler) GetProvider(context.Context, *GetProviderRequest) (*Provider, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Login.GetProvider is not implemented"))
+}
+
+func (UnimplementedLoginHandler) BeginDevice(context.Context, *BeginDeviceRequest) (*DeviceCode, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Login.BeginDevice is not implemented"))
+}
+
+func (UnimplementedLoginHandler) PollDevice(context.Context, *PollDeviceRequest) (*PollDeviceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Login.PollDevice is not implemented"))
 }
 
 func (UnimplementedLoginHandler) Exchange(context.Context, *ExchangeRequest) (*IssueTokenResponse, error) {

@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{39, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type NoteBackupRequest struct {
@@ -147,26 +147,107 @@ func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
 	return file_api_grid_proto_rawDescGZIP(), []int{1}
 }
 
-// Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
-type Directory struct {
+type GetPathKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Nodes         []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                      // in name order
-	Layout        *Layout                `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`                                    // with every default filled in
-	Revoked       []string               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`                                  // token ids
-	Banned        []string               `protobuf:"bytes,5,rep,name=banned,proto3" json:"banned,omitempty"`                                    // user names
-	KeyIds        []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`              // the signing keys in use, newest first
-	Robots        []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                                    // user names that no person may have, sorted
-	DrainingSites []string               `protobuf:"bytes,8,rep,name=draining_sites,json=drainingSites,proto3" json:"draining_sites,omitempty"` // whose pilots get no new work, sorted
-	DenialsMac    []byte                 `protobuf:"bytes,9,opt,name=denials_mac,json=denialsMac,proto3" json:"denials_mac,omitempty"`          // the matchmakers' own check of epoch, revoked, banned, key_ids and robots
-	Withdrawn     []*Withdrawal          `protobuf:"bytes,380,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                            // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *GetPathKeyRequest) Reset() {
+	*x = GetPathKeyRequest{}
+	mi := &file_api_grid_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPathKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPathKeyRequest) ProtoMessage() {}
+
+func (x *GetPathKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPathKeyRequest.ProtoReflect.Descriptor instead.
+func (*GetPathKeyRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{2}
+}
+
+type PathKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathKey) Reset() {
+	*x = PathKey{}
+	mi := &file_api_grid_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathKey) ProtoMessage() {}
+
+func (x *PathKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
+func (*PathKey) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PathKey) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+// Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
+type Directory struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Nodes             []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                      // in name order
+	Layout            *Layout                `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`                                                    // with every default filled in
+	Revoked           []string               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`                                                  // token ids
+	Banned            []string               `protobuf:"bytes,5,rep,name=banned,proto3" json:"banned,omitempty"`                                                    // user names
+	KeyIds            []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`                              // the signing keys in use, newest first
+	Robots            []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                                                    // user names that no person may have, sorted
+	DrainingSites     []string               `protobuf:"bytes,8,rep,name=draining_sites,json=drainingSites,proto3" json:"draining_sites,omitempty"`                 // whose pilots get no new work, sorted
+	DenialsMac        []byte                 `protobuf:"bytes,9,opt,name=denials_mac,json=denialsMac,proto3" json:"denials_mac,omitempty"`                          // the matchmakers' own check of epoch, revoked, banned, key_ids and robots
+	Withdrawn         []*Withdrawal          `protobuf:"bytes,380,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                                            // oldest first
+	RetiredSiteTokens []string               `protobuf:"bytes,381,rep,name=retired_site_tokens,json=retiredSiteTokens,proto3" json:"retired_site_tokens,omitempty"` // the ids of those whose key has been retired, sorted: a session of release 0.7 does not name that key
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_api_grid_proto_msgTypes[2]
+	mi := &file_api_grid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +259,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[2]
+	mi := &file_api_grid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +272,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{2}
+	return file_api_grid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Directory) GetEpoch() uint64 {
@@ -264,6 +345,13 @@ func (x *Directory) GetWithdrawn() []*Withdrawal {
 	return nil
 }
 
+func (x *Directory) GetRetiredSiteTokens() []string {
+	if x != nil {
+		return x.RetiredSiteTokens
+	}
+	return nil
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -281,7 +369,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_grid_proto_msgTypes[3]
+	mi := &file_api_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +381,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[3]
+	mi := &file_api_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +394,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{3}
+	return file_api_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetName() string {
@@ -390,7 +478,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +490,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +503,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{4}
+	return file_api_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Layout) GetRegions() []*Region {
@@ -491,7 +579,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +591,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +604,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{5}
+	return file_api_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Region) GetName() string {
@@ -545,7 +633,7 @@ type SharedLink struct {
 
 func (x *SharedLink) Reset() {
 	*x = SharedLink{}
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +645,7 @@ func (x *SharedLink) String() string {
 func (*SharedLink) ProtoMessage() {}
 
 func (x *SharedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +658,7 @@ func (x *SharedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
 func (*SharedLink) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{6}
+	return file_api_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SharedLink) GetName() string {
@@ -607,7 +695,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +707,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +720,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{7}
+	return file_api_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Budget) GetName() string {
@@ -674,7 +762,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +774,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +787,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{8}
+	return file_api_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Site) GetName() string {
@@ -733,7 +821,7 @@ type OriginLimit struct {
 
 func (x *OriginLimit) Reset() {
 	*x = OriginLimit{}
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +833,7 @@ func (x *OriginLimit) String() string {
 func (*OriginLimit) ProtoMessage() {}
 
 func (x *OriginLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +846,7 @@ func (x *OriginLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginLimit.ProtoReflect.Descriptor instead.
 func (*OriginLimit) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{9}
+	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OriginLimit) GetName() string {
@@ -786,7 +874,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +886,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +899,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{10}
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Group) GetName() string {
@@ -855,7 +943,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +955,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +968,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{11}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settings) GetLeaseS() float64 {
@@ -976,14 +1064,15 @@ type Provider struct {
 	GroupsClaim   string                 `protobuf:"bytes,4,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"`    // "groups" by default
 	AllowGroups   []string               `protobuf:"bytes,5,rep,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"`    // who may log in; "*" is anyone whom the provider knows
 	Scopes        []string               `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`                                 // besides openid
-	ClientSecret  string                 `protobuf:"bytes,7,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"` // for a provider that gives public clients no groups; told to whoever asks to log in
+	ClientSecret  string                 `protobuf:"bytes,7,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"` // for a provider that gives public clients no groups; only matchmakers and admins have it
+	Brokered      bool                   `protobuf:"varint,8,opt,name=brokered,proto3" json:"brokered,omitempty"`                            // only from GetProvider: there is a secret, so the caller must use BeginDevice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1084,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1097,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -1060,15 +1149,23 @@ func (x *Provider) GetClientSecret() string {
 	return ""
 }
 
+func (x *Provider) GetBrokered() bool {
+	if x != nil {
+		return x.Brokered
+	}
+	return false
+}
+
 type GetProviderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	KnowsBrokered bool                   `protobuf:"varint,1,opt,name=knows_brokered,json=knowsBrokered,proto3" json:"knows_brokered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetProviderRequest) Reset() {
 	*x = GetProviderRequest{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1177,7 @@ func (x *GetProviderRequest) String() string {
 func (*GetProviderRequest) ProtoMessage() {}
 
 func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1190,222 @@ func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProviderRequest.ProtoReflect.Descriptor instead.
 func (*GetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetProviderRequest) GetKnowsBrokered() bool {
+	if x != nil {
+		return x.KnowsBrokered
+	}
+	return false
+}
+
+type BeginDeviceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginDeviceRequest) Reset() {
+	*x = BeginDeviceRequest{}
+	mi := &file_api_grid_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginDeviceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginDeviceRequest) ProtoMessage() {}
+
+func (x *BeginDeviceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginDeviceRequest.ProtoReflect.Descriptor instead.
+func (*BeginDeviceRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
+}
+
+type DeviceCode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeviceCode    string                 `protobuf:"bytes,1,opt,name=device_code,json=deviceCode,proto3" json:"device_code,omitempty"`
+	UserCode      string                 `protobuf:"bytes,2,opt,name=user_code,json=userCode,proto3" json:"user_code,omitempty"`
+	Url           string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`                               // at which the person confirms user_code
+	IntervalS     int64                  `protobuf:"varint,4,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"` // between polls; 0 if the provider names none
+	LifeS         float64                `protobuf:"fixed64,5,opt,name=life_s,json=lifeS,proto3" json:"life_s,omitempty"`            // 0 likewise
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceCode) Reset() {
+	*x = DeviceCode{}
+	mi := &file_api_grid_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceCode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceCode) ProtoMessage() {}
+
+func (x *DeviceCode) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceCode.ProtoReflect.Descriptor instead.
+func (*DeviceCode) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DeviceCode) GetDeviceCode() string {
+	if x != nil {
+		return x.DeviceCode
+	}
+	return ""
+}
+
+func (x *DeviceCode) GetUserCode() string {
+	if x != nil {
+		return x.UserCode
+	}
+	return ""
+}
+
+func (x *DeviceCode) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *DeviceCode) GetIntervalS() int64 {
+	if x != nil {
+		return x.IntervalS
+	}
+	return 0
+}
+
+func (x *DeviceCode) GetLifeS() float64 {
+	if x != nil {
+		return x.LifeS
+	}
+	return 0
+}
+
+type PollDeviceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeviceCode    string                 `protobuf:"bytes,1,opt,name=device_code,json=deviceCode,proto3" json:"device_code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollDeviceRequest) Reset() {
+	*x = PollDeviceRequest{}
+	mi := &file_api_grid_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollDeviceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollDeviceRequest) ProtoMessage() {}
+
+func (x *PollDeviceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollDeviceRequest.ProtoReflect.Descriptor instead.
+func (*PollDeviceRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PollDeviceRequest) GetDeviceCode() string {
+	if x != nil {
+		return x.DeviceCode
+	}
+	return ""
+}
+
+type PollDeviceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        *ExchangeRequest       `protobuf:"bytes,1,opt,name=tokens,proto3" json:"tokens,omitempty"` // unset until the person has confirmed
+	SlowDown      bool                   `protobuf:"varint,2,opt,name=slow_down,json=slowDown,proto3" json:"slow_down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollDeviceResponse) Reset() {
+	*x = PollDeviceResponse{}
+	mi := &file_api_grid_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollDeviceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollDeviceResponse) ProtoMessage() {}
+
+func (x *PollDeviceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollDeviceResponse.ProtoReflect.Descriptor instead.
+func (*PollDeviceResponse) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PollDeviceResponse) GetTokens() *ExchangeRequest {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *PollDeviceResponse) GetSlowDown() bool {
+	if x != nil {
+		return x.SlowDown
+	}
+	return false
 }
 
 type ExchangeRequest struct {
@@ -1107,7 +1419,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1431,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1444,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExchangeRequest) GetIdToken() string {
@@ -1168,7 +1480,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1492,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1505,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Invitation) GetMatchmakers() []string {
@@ -1229,7 +1541,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1553,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1566,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Key) GetAudience() string {
@@ -1295,7 +1607,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1619,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1632,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JoinRequest) GetRole() Role {
@@ -1399,7 +1711,7 @@ type ServerFolder struct {
 
 func (x *ServerFolder) Reset() {
 	*x = ServerFolder{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1723,7 @@ func (x *ServerFolder) String() string {
 func (*ServerFolder) ProtoMessage() {}
 
 func (x *ServerFolder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1736,7 @@ func (x *ServerFolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFolder.ProtoReflect.Descriptor instead.
 func (*ServerFolder) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ServerFolder) GetPath() []byte {
@@ -1469,7 +1781,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1793,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1806,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Grant) GetRole() Role {
@@ -1553,7 +1865,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1877,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1890,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -1645,7 +1957,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1969,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1982,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -1824,7 +2136,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2148,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2161,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -1882,7 +2194,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2206,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2219,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -1928,7 +2240,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2252,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2265,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -1989,7 +2301,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2313,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2326,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -2053,7 +2365,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2377,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2390,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 type ApplyRequest struct {
@@ -2091,7 +2403,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2415,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2428,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -2142,7 +2454,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2466,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2479,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -2193,7 +2505,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2517,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2530,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -2287,7 +2599,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2611,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2624,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -2337,7 +2649,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2661,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2674,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 type ListTokensResponse struct {
@@ -2375,7 +2687,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2699,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2712,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{32}
+	return file_api_grid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListTokensResponse) GetTokens() []*IssuedToken {
@@ -2431,7 +2743,7 @@ type IssuedToken struct {
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2755,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2768,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{33}
+	return file_api_grid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IssuedToken) GetClaims() *Claims {
@@ -2509,7 +2821,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2833,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2846,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34}
+	return file_api_grid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Person) GetName() string {
@@ -2589,7 +2901,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2913,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2926,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35}
+	return file_api_grid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DrainSiteRequest) GetName() string {
@@ -2639,7 +2951,7 @@ type DrainSiteResponse struct {
 
 func (x *DrainSiteResponse) Reset() {
 	*x = DrainSiteResponse{}
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2963,7 @@ func (x *DrainSiteResponse) String() string {
 func (*DrainSiteResponse) ProtoMessage() {}
 
 func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2976,7 @@ func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
 func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36}
+	return file_api_grid_proto_rawDescGZIP(), []int{42}
 }
 
 type RevokeRequest struct {
@@ -2681,7 +2993,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +3005,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +3018,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{37}
+	return file_api_grid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -2773,7 +3085,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +3097,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +3110,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{38}
+	return file_api_grid_proto_rawDescGZIP(), []int{44}
 }
 
 type SetNodeStateRequest struct {
@@ -2811,7 +3123,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +3135,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +3148,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{39}
+	return file_api_grid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -2861,7 +3173,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3185,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3198,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{40}
+	return file_api_grid_proto_rawDescGZIP(), []int{46}
 }
 
 type RotateKeyRequest struct {
@@ -2899,7 +3211,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3223,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3236,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{41}
+	return file_api_grid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -2950,7 +3262,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[42]
+	mi := &file_api_grid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3274,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[42]
+	mi := &file_api_grid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3287,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{42}
+	return file_api_grid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -2997,7 +3309,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_api_grid_proto_msgTypes[43]
+	mi := &file_api_grid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3321,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[43]
+	mi := &file_api_grid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3334,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{43}
+	return file_api_grid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Withdrawal) GetShare() uint64 {
@@ -3052,7 +3364,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x13\n" +
 	"\x11NoteBackupRequest\"\x14\n" +
-	"\x12NoteBackupResponse\"\xce\x02\n" +
+	"\x12NoteBackupResponse\"\x13\n" +
+	"\x11GetPathKeyRequest\"!\n" +
+	"\aPathKey\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xff\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -3064,7 +3379,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x0edraining_sites\x18\b \x03(\tR\rdrainingSites\x12\x1f\n" +
 	"\vdenials_mac\x18\t \x01(\fR\n" +
 	"denialsMac\x122\n" +
-	"\twithdrawn\x18\xfc\x02 \x03(\v2\x13.tess.v1.WithdrawalR\twithdrawn\"\x85\x02\n" +
+	"\twithdrawn\x18\xfc\x02 \x03(\v2\x13.tess.v1.WithdrawalR\twithdrawn\x12/\n" +
+	"\x13retired_site_tokens\x18\xfd\x02 \x03(\tR\x11retiredSiteTokens\"\x85\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -3131,7 +3447,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\rmax_log_bytes\x18\n" +
 	" \x01(\x03R\vmaxLogBytes\x12\x16\n" +
 	"\x06copies\x18\x14 \x01(\rR\x06copies\x12%\n" +
-	"\x0ekeep_outputs_s\x18\x8e\x02 \x01(\x01R\fkeepOutputsS\"\xe1\x01\n" +
+	"\x0ekeep_outputs_s\x18\x8e\x02 \x01(\x01R\fkeepOutputsS\"\xfd\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -3140,8 +3456,26 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fgroups_claim\x18\x04 \x01(\tR\vgroupsClaim\x12!\n" +
 	"\fallow_groups\x18\x05 \x03(\tR\vallowGroups\x12\x16\n" +
 	"\x06scopes\x18\x06 \x03(\tR\x06scopes\x12#\n" +
-	"\rclient_secret\x18\a \x01(\tR\fclientSecret\"\x14\n" +
-	"\x12GetProviderRequest\"t\n" +
+	"\rclient_secret\x18\a \x01(\tR\fclientSecret\x12\x1a\n" +
+	"\bbrokered\x18\b \x01(\bR\bbrokered\";\n" +
+	"\x12GetProviderRequest\x12%\n" +
+	"\x0eknows_brokered\x18\x01 \x01(\bR\rknowsBrokered\"\x14\n" +
+	"\x12BeginDeviceRequest\"\x92\x01\n" +
+	"\n" +
+	"DeviceCode\x12\x1f\n" +
+	"\vdevice_code\x18\x01 \x01(\tR\n" +
+	"deviceCode\x12\x1b\n" +
+	"\tuser_code\x18\x02 \x01(\tR\buserCode\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1d\n" +
+	"\n" +
+	"interval_s\x18\x04 \x01(\x03R\tintervalS\x12\x15\n" +
+	"\x06life_s\x18\x05 \x01(\x01R\x05lifeS\"4\n" +
+	"\x11PollDeviceRequest\x12\x1f\n" +
+	"\vdevice_code\x18\x01 \x01(\tR\n" +
+	"deviceCode\"c\n" +
+	"\x12PollDeviceResponse\x120\n" +
+	"\x06tokens\x18\x01 \x01(\v2\x18.tess.v1.ExchangeRequestR\x06tokens\x12\x1b\n" +
+	"\tslow_down\x18\x02 \x01(\bR\bslowDown\"t\n" +
 	"\x0fExchangeRequest\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12#\n" +
 	"\rearlier_token\x18\x02 \x01(\tR\fearlierToken\x12!\n" +
@@ -3319,9 +3653,15 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fSetNodeState\x12\x1c.tess.v1.SetNodeStateRequest\x1a\x1d.tess.v1.SetNodeStateResponse\x12B\n" +
 	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponse\x12E\n" +
 	"\n" +
-	"NoteBackup\x12\x1a.tess.v1.NoteBackupRequest\x1a\x1b.tess.v1.NoteBackupResponse2\x89\x01\n" +
+	"NoteBackup\x12\x1a.tess.v1.NoteBackupRequest\x1a\x1b.tess.v1.NoteBackupResponse2E\n" +
+	"\aSecrets\x12:\n" +
+	"\n" +
+	"GetPathKey\x12\x1a.tess.v1.GetPathKeyRequest\x1a\x10.tess.v1.PathKey2\x91\x02\n" +
 	"\x05Login\x12=\n" +
-	"\vGetProvider\x12\x1b.tess.v1.GetProviderRequest\x1a\x11.tess.v1.Provider\x12A\n" +
+	"\vGetProvider\x12\x1b.tess.v1.GetProviderRequest\x1a\x11.tess.v1.Provider\x12?\n" +
+	"\vBeginDevice\x12\x1b.tess.v1.BeginDeviceRequest\x1a\x13.tess.v1.DeviceCode\x12E\n" +
+	"\n" +
+	"PollDevice\x12\x1a.tess.v1.PollDeviceRequest\x1a\x1b.tess.v1.PollDeviceResponse\x12A\n" +
 	"\bExchange\x12\x18.tess.v1.ExchangeRequest\x1a\x1b.tess.v1.IssueTokenResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
@@ -3337,124 +3677,137 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*NoteBackupRequest)(nil),      // 1: tess.v1.NoteBackupRequest
 	(*NoteBackupResponse)(nil),     // 2: tess.v1.NoteBackupResponse
-	(*Directory)(nil),              // 3: tess.v1.Directory
-	(*Node)(nil),                   // 4: tess.v1.Node
-	(*Layout)(nil),                 // 5: tess.v1.Layout
-	(*Region)(nil),                 // 6: tess.v1.Region
-	(*SharedLink)(nil),             // 7: tess.v1.SharedLink
-	(*Budget)(nil),                 // 8: tess.v1.Budget
-	(*Site)(nil),                   // 9: tess.v1.Site
-	(*OriginLimit)(nil),            // 10: tess.v1.OriginLimit
-	(*Group)(nil),                  // 11: tess.v1.Group
-	(*Settings)(nil),               // 12: tess.v1.Settings
-	(*Provider)(nil),               // 13: tess.v1.Provider
-	(*GetProviderRequest)(nil),     // 14: tess.v1.GetProviderRequest
-	(*ExchangeRequest)(nil),        // 15: tess.v1.ExchangeRequest
-	(*Invitation)(nil),             // 16: tess.v1.Invitation
-	(*Key)(nil),                    // 17: tess.v1.Key
-	(*JoinRequest)(nil),            // 18: tess.v1.JoinRequest
-	(*ServerFolder)(nil),           // 19: tess.v1.ServerFolder
-	(*Grant)(nil),                  // 20: tess.v1.Grant
-	(*Identity)(nil),               // 21: tess.v1.Identity
-	(*NodeStatus)(nil),             // 22: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 23: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 24: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 25: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 26: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 27: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 28: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 29: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 30: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 31: tess.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),      // 32: tess.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 33: tess.v1.ListTokensResponse
-	(*IssuedToken)(nil),            // 34: tess.v1.IssuedToken
-	(*Person)(nil),                 // 35: tess.v1.Person
-	(*DrainSiteRequest)(nil),       // 36: tess.v1.DrainSiteRequest
-	(*DrainSiteResponse)(nil),      // 37: tess.v1.DrainSiteResponse
-	(*RevokeRequest)(nil),          // 38: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 39: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 40: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 41: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 42: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 43: tess.v1.RotateKeyResponse
-	(*Withdrawal)(nil),             // 44: tess.v1.Withdrawal
-	nil,                            // 45: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 46: tess.v1.Role
-	(*Destination)(nil),            // 47: tess.v1.Destination
-	(*Claims)(nil),                 // 48: tess.v1.Claims
+	(*GetPathKeyRequest)(nil),      // 3: tess.v1.GetPathKeyRequest
+	(*PathKey)(nil),                // 4: tess.v1.PathKey
+	(*Directory)(nil),              // 5: tess.v1.Directory
+	(*Node)(nil),                   // 6: tess.v1.Node
+	(*Layout)(nil),                 // 7: tess.v1.Layout
+	(*Region)(nil),                 // 8: tess.v1.Region
+	(*SharedLink)(nil),             // 9: tess.v1.SharedLink
+	(*Budget)(nil),                 // 10: tess.v1.Budget
+	(*Site)(nil),                   // 11: tess.v1.Site
+	(*OriginLimit)(nil),            // 12: tess.v1.OriginLimit
+	(*Group)(nil),                  // 13: tess.v1.Group
+	(*Settings)(nil),               // 14: tess.v1.Settings
+	(*Provider)(nil),               // 15: tess.v1.Provider
+	(*GetProviderRequest)(nil),     // 16: tess.v1.GetProviderRequest
+	(*BeginDeviceRequest)(nil),     // 17: tess.v1.BeginDeviceRequest
+	(*DeviceCode)(nil),             // 18: tess.v1.DeviceCode
+	(*PollDeviceRequest)(nil),      // 19: tess.v1.PollDeviceRequest
+	(*PollDeviceResponse)(nil),     // 20: tess.v1.PollDeviceResponse
+	(*ExchangeRequest)(nil),        // 21: tess.v1.ExchangeRequest
+	(*Invitation)(nil),             // 22: tess.v1.Invitation
+	(*Key)(nil),                    // 23: tess.v1.Key
+	(*JoinRequest)(nil),            // 24: tess.v1.JoinRequest
+	(*ServerFolder)(nil),           // 25: tess.v1.ServerFolder
+	(*Grant)(nil),                  // 26: tess.v1.Grant
+	(*Identity)(nil),               // 27: tess.v1.Identity
+	(*NodeStatus)(nil),             // 28: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 29: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 30: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 31: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 32: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 33: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 34: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 35: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 36: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 37: tess.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),      // 38: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 39: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 40: tess.v1.IssuedToken
+	(*Person)(nil),                 // 41: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 42: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 43: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 44: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 45: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 46: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 47: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 48: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 49: tess.v1.RotateKeyResponse
+	(*Withdrawal)(nil),             // 50: tess.v1.Withdrawal
+	nil,                            // 51: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 52: tess.v1.Role
+	(*Destination)(nil),            // 53: tess.v1.Destination
+	(*Claims)(nil),                 // 54: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
-	4,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
-	5,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	44, // 2: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
-	46, // 3: tess.v1.Node.role:type_name -> tess.v1.Role
-	6,  // 4: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	9,  // 5: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	10, // 6: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	11, // 7: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	12, // 8: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	13, // 9: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	7,  // 10: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
-	8,  // 11: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
-	47, // 12: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	46, // 13: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	3,  // 14: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	19, // 15: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
-	46, // 16: tess.v1.Grant.role:type_name -> tess.v1.Role
-	17, // 17: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	3,  // 18: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	20, // 19: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	45, // 20: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	22, // 21: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	3,  // 22: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	3,  // 23: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	5,  // 24: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	46, // 25: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	34, // 26: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	35, // 27: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	48, // 28: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 29: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	18, // 30: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	23, // 31: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	25, // 32: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	27, // 33: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	28, // 34: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	30, // 35: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	32, // 36: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	35, // 37: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	36, // 38: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	38, // 39: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	40, // 40: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	42, // 41: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	1,  // 42: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
-	14, // 43: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	15, // 44: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	20, // 45: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	24, // 46: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	26, // 47: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	3,  // 48: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	29, // 49: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	31, // 50: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	33, // 51: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	35, // 52: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	37, // 53: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	39, // 54: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	41, // 55: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	43, // 56: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	2,  // 57: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
-	13, // 58: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	31, // 59: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	45, // [45:60] is the sub-list for method output_type
-	30, // [30:45] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
+	7,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
+	50, // 2: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
+	52, // 3: tess.v1.Node.role:type_name -> tess.v1.Role
+	8,  // 4: tess.v1.Layout.regions:type_name -> tess.v1.Region
+	11, // 5: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	12, // 6: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	13, // 7: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	14, // 8: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	15, // 9: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	9,  // 10: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
+	10, // 11: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
+	53, // 12: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	21, // 13: tess.v1.PollDeviceResponse.tokens:type_name -> tess.v1.ExchangeRequest
+	52, // 14: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	5,  // 15: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	25, // 16: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
+	52, // 17: tess.v1.Grant.role:type_name -> tess.v1.Role
+	23, // 18: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	5,  // 19: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	26, // 20: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	51, // 21: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	28, // 22: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	5,  // 23: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	5,  // 24: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	7,  // 25: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	52, // 26: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	40, // 27: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	41, // 28: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	54, // 29: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 30: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	24, // 31: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	29, // 32: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	31, // 33: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	33, // 34: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	34, // 35: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	36, // 36: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	38, // 37: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	41, // 38: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	42, // 39: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	44, // 40: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	46, // 41: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	48, // 42: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	1,  // 43: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
+	3,  // 44: tess.v1.Secrets.GetPathKey:input_type -> tess.v1.GetPathKeyRequest
+	16, // 45: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	17, // 46: tess.v1.Login.BeginDevice:input_type -> tess.v1.BeginDeviceRequest
+	19, // 47: tess.v1.Login.PollDevice:input_type -> tess.v1.PollDeviceRequest
+	21, // 48: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	26, // 49: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	30, // 50: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	32, // 51: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	5,  // 52: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	35, // 53: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	37, // 54: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	39, // 55: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	41, // 56: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	43, // 57: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	45, // 58: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	47, // 59: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	49, // 60: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	2,  // 61: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
+	4,  // 62: tess.v1.Secrets.GetPathKey:output_type -> tess.v1.PathKey
+	15, // 63: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	18, // 64: tess.v1.Login.BeginDevice:output_type -> tess.v1.DeviceCode
+	20, // 65: tess.v1.Login.PollDevice:output_type -> tess.v1.PollDeviceResponse
+	37, // 66: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	49, // [49:67] is the sub-list for method output_type
+	31, // [31:49] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -3464,8 +3817,8 @@ func file_api_grid_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
-	file_api_grid_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_grid_proto_msgTypes[37].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_grid_proto_msgTypes[43].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -3476,9 +3829,9 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   51,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_api_grid_proto_goTypes,
 		DependencyIndexes: file_api_grid_proto_depIdxs,

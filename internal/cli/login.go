@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -35,11 +34,16 @@ func newLoginCommand() *cobra.Command {
 			return fmt.Errorf("%s holds an admin's token, which a login would overwrite; use the file that `tess admin config` prints", path)
 		}
 		login := api.NewLoginClient(c.Connect())
-		provider, err := login.GetProvider(ctx, new(api.GetProviderRequest))
+		provider, err := login.GetProvider(ctx, &api.GetProviderRequest{KnowsBrokered: true})
 		if err != nil {
 			return err
 		}
-		tokens, err := deviceFlow(ctx, provider, cmd.ErrOrStderr())
+		var tokens *api.ExchangeRequest
+		if provider.Brokered {
+			tokens, err = brokeredFlow(ctx, login, cmd.ErrOrStderr())
+		} else {
+			tokens, err = deviceFlow(ctx, provider, cmd.ErrOrStderr())
+		}
 		if err != nil {
 			return fmt.Errorf("log in at %s: %w", provider.Issuer, err)
 		}
@@ -61,16 +65,41 @@ func newLoginCommand() *cobra.Command {
 	})
 }
 
+const confirmPrompt = "Open %s and confirm the code %s\n"
+
+// brokeredFlow is deviceFlow for a client with a secret, whose requests the matchmaker makes.
+func brokeredFlow(ctx context.Context, login api.LoginClient, prompt io.Writer) (*api.ExchangeRequest, error) {
+	const stepS = 5 // RFC 8628's default interval, and what each slow_down adds
+	device, err := login.BeginDevice(ctx, new(api.BeginDeviceRequest))
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(prompt, confirmPrompt, device.Url, device.UserCode)
+	intervalS := cmp.Or(max(device.IntervalS, 0), stepS)
+	for begun := time.Now(); device.LifeS == 0 || time.Since(begun).Seconds() < device.LifeS; {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(api.Duration(float64(intervalS))):
+		}
+		polled, err := login.PollDevice(ctx, &api.PollDeviceRequest{DeviceCode: device.DeviceCode})
+		if err != nil || polled.Tokens != nil {
+			return polled.GetTokens(), err
+		}
+		if polled.SlowDown {
+			intervalS += stepS
+		}
+	}
+	return nil, errors.New("the code has expired")
+}
+
 // deviceFlow has the person approve this terminal in a browser, and returns the provider's tokens.
 func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (*api.ExchangeRequest, error) {
 	provider, err := oidc.NewProvider(ctx, p.Issuer)
 	if err != nil {
 		return nil, err
 	}
-	config := oauth2.Config{ClientID: p.ClientId, ClientSecret: p.ClientSecret, Endpoint: provider.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID}, p.Scopes...)}
-	if p.GroupsClaim == api.WLCGGroups && !slices.Contains(p.Scopes, api.WLCGGroups) {
-		config.Scopes = append(config.Scopes, api.WLCGGroups)
-	}
+	config := oauth2.Config{ClientID: p.ClientId, ClientSecret: p.ClientSecret, Endpoint: provider.Endpoint(), Scopes: p.AllScopes()}
 	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	var secret []oauth2.AuthCodeOption
 	if p.ClientSecret != "" { // which the library sends only with the second request
@@ -80,7 +109,7 @@ func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (*api.Ex
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(prompt, "Open %s and confirm the code %s\n", cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
+	fmt.Fprintf(prompt, confirmPrompt, cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
 	token, err := config.DeviceAccessToken(ctx, device)
 	if err != nil {
 		return nil, err

@@ -20,3 +20,22 @@ func Distrusted(r pebble.Reader, d *api.Directory) ([]string, error) {
 	})
 	return tokens, err
 }
+
+// listRetiredSiteTokens has the directory name the sites' tokens that no matchmaker takes any more, since their key is retired.
+func (s *Service) listRetiredSiteTokens(next *State) error {
+	d := next.Directory
+	d.RetiredSiteTokens = nil
+	oldest := slices.Min(d.KeyIds)
+	if oldest == 1 {
+		return nil
+	}
+	return s.log.View(func(r pebble.Reader) error {
+		return record.Each(r, tokenKeys(), tokenKeys().End(), func(_ record.Key, t *api.IssuedToken) (bool, error) {
+			c := t.GetClaims()
+			if c.GetRole() == api.Role_ROLE_SITE && t.GetKeyId() != 0 && t.GetKeyId() < oldest && !slices.Contains(next.Reprieve.GetTokens(), c.GetId()) {
+				d.RetiredSiteTokens = with(d.RetiredSiteTokens, c.GetId())
+			}
+			return true, nil
+		})
+	})
+}

@@ -16,6 +16,8 @@ import (
 	"connectrpc.com/connect"
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
@@ -53,7 +55,8 @@ func checkProvider(p *api.Provider) error {
 // login answers the Login service.
 type login struct {
 	*Service
-	client *http.Client
+	client        *http.Client
+	begins, polls *rate.Limiter
 
 	mu       sync.Mutex
 	issuer   string
@@ -63,11 +66,25 @@ type login struct {
 // Login returns the handler of the Login service, which needs no guard.
 func (s *Service) Login(dialer *dial.Dialer) (string, http.Handler) {
 	client := &http.Client{Timeout: providerTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
-	return api.NewLoginHandler(&login{Service: s, client: client}, connect.WithReadMaxBytes(maxLoginRequest))
+	l := &login{Service: s, client: client, begins: rate.NewLimiter(beginsPerS, deviceBurst), polls: rate.NewLimiter(pollsPerS, deviceBurst)}
+	return api.NewLoginHandler(l, connect.WithReadMaxBytes(maxLoginRequest))
 }
 
 // GetProvider implements api.LoginHandler.
-func (l *login) GetProvider(context.Context, *api.GetProviderRequest) (*api.Provider, error) {
+func (l *login) GetProvider(_ context.Context, req *api.GetProviderRequest) (*api.Provider, error) {
+	p, err := l.config()
+	if p.GetClientSecret() == "" {
+		return p, err
+	}
+	if !req.GetKnowsBrokered() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("logging in to this grid takes a release of tess after 0.7.0: upgrade yours"))
+	}
+	p = proto.CloneOf(p)
+	p.ClientSecret, p.Brokered = "", true
+	return p, nil
+}
+
+func (l *login) config() (*api.Provider, error) {
 	if p := l.machine.State().Directory.Layout.Login; p != nil {
 		return p, nil
 	}
@@ -76,13 +93,9 @@ func (l *login) GetProvider(context.Context, *api.GetProviderRequest) (*api.Prov
 
 // Exchange implements api.LoginHandler.
 func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.IssueTokenResponse, error) {
-	config, err := l.GetProvider(ctx, nil)
+	config, provider, err := l.discover(ctx)
 	if err != nil {
 		return nil, err
-	}
-	provider, err := l.discover(ctx, config.Issuer)
-	if err != nil {
-		return nil, unavailable(fmt.Errorf("the login provider does not answer: %w", err))
 	}
 	var claims map[string]any
 	token, err := provider.Verifier(&oidc.Config{ClientID: config.ClientId}).Verify(ctx, req.IdToken)
@@ -169,17 +182,25 @@ func (l *login) withUserInfo(ctx context.Context, provider *oidc.Provider, acces
 	return claims, nil
 }
 
-func (l *login) discover(ctx context.Context, issuer string) (*oidc.Provider, error) {
+func (l *login) discover(ctx context.Context) (*api.Provider, *oidc.Provider, error) {
+	config, err := l.config()
+	if err != nil {
+		return nil, nil, err
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.issuer != issuer {
+	if issuer := config.Issuer; l.issuer != issuer {
 		provider, err := oidc.NewProvider(oidc.ClientContext(ctx, l.client), issuer)
 		if err != nil {
-			return nil, err
+			return nil, nil, silentProvider(err)
 		}
 		l.issuer, l.provider = issuer, provider
 	}
-	return l.provider, nil
+	return config, l.provider, nil
+}
+
+func silentProvider(err error) error {
+	return unavailable(fmt.Errorf("the login provider does not answer: %w", err))
 }
 
 // userName makes a name of a claim that cannot be one as it is: http://cilogon.org/serverA/users/12 becomes cilogon.org.serverA.users.12.

@@ -96,6 +96,9 @@ func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*S
 	if err := edit(next); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	if err := s.listRetiredSiteTokens(next); err != nil {
+		return nil, unavailable(err)
+	}
 	if proto.Equal(old, next) && fenceOf(ctx) == 0 { // with a fence even such a request must outdate the earlier ones
 		return old, nil
 	}
@@ -201,11 +204,11 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 	}
 	// The caller's epoch is the higher one only after a restore, and then the leader's stands all the same.
 	if req.Epoch != state.Directory.Epoch {
-		return &api.WatchResponse{Directory: state.Directory}, nil
+		return &api.WatchResponse{Directory: state.directoryFor(auth.Caller(ctx).Role)}, nil
 	}
 	select {
 	case <-changed:
-		return &api.WatchResponse{Directory: s.machine.State().Directory}, nil
+		return &api.WatchResponse{Directory: s.machine.State().directoryFor(auth.Caller(ctx).Role)}, nil
 	case <-time.After(min(api.Duration(req.HoldS), maxHold)):
 	case <-ctx.Done():
 	}

@@ -209,8 +209,18 @@ func (s *State) Grant(claims *api.Claims, req *api.JoinRequest) (*api.Grant, err
 	lasting.ExpiresMs = 0
 	return &api.Grant{
 		Role: claims.Role, Name: claims.Name, Certificate: certificate, Keys: s.keys(claims.Role),
-		Directory: s.Directory, Token: s.Keyring().Sign(auth.Control, lasting),
+		Directory: s.directoryFor(claims.Role), Token: s.Keyring().Sign(auth.Control, lasting),
 	}, nil
+}
+
+// directoryFor keeps the login's secret from other servers than matchmakers, many of which sites run.
+func (s *State) directoryFor(role api.Role) *api.Directory {
+	if role == api.Role_ROLE_MATCHMAKER || s.Directory.GetLayout().GetLogin().GetClientSecret() == "" {
+		return s.Directory
+	}
+	d := proto.CloneOf(s.Directory)
+	d.Layout.Login.ClientSecret = ""
+	return d
 }
 
 func (s *State) remove(name string) {

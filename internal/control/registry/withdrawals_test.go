@@ -7,8 +7,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestNoFloodOfWithdrawalsUndoesOne(t *testing.T) {
@@ -32,9 +32,32 @@ func TestNoFloodOfWithdrawalsUndoesOne(t *testing.T) {
 }
 
 func TestASessionThatAnOldRelayRenewedEndsWithItsTokensKey(t *testing.T) {
-	keys := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_RELAY, 2, nil))
-	session, err := keys.Verify(auth.Relay, keys.Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT})) // release 0.7 leaves out that its token had key 1
-	bugtest.Shows(t, err == nil && !(&api.Directory{KeyIds: []uint32{2}}).Refuses(session), "4482: it outlives the retirement", err)
+	g := nodetest.New(t, nil)
+	issue := func() string {
+		issued, err := g.Registry.IssueToken(t.Context(), &api.IssueTokenRequest{Role: api.Role_ROLE_SITE, Name: "s0"})
+		must(t, err)
+		return issued.Id
+	}
+	refused := func(token string) bool {
+		keys := g.Keyring()
+		session, err := keys.Verify(auth.Relay, keys.Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Id: token})) // release 0.7 leaves out its token's key
+		must(t, err)
+		return g.Directory().Refuses(session)
+	}
+	old := issue()
+	_, err := g.Registry.RotateKey(t.Context(), new(api.RotateKeyRequest))
+	must(t, err)
+	fresh := issue()
+	if refused(old) {
+		t.Error("the rotation alone has ended it")
+	}
+	waittest.Until(t, "the key is retired", func() bool {
+		_, err := g.Registry.RotateKey(t.Context(), &api.RotateKeyRequest{Retire: true, Force: true})
+		return err == nil
+	})
+	if !refused(old) || refused(fresh) {
+		t.Errorf("refused: the old token's session %v, the new one's %v", refused(old), refused(fresh))
+	}
 }
 
 func TestOnlyAdminsAndServersOutdateAnAdminsRequest(t *testing.T) {
