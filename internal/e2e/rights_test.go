@@ -24,7 +24,7 @@ func callsByRole() map[api.Role]string {
 			Tasks/Show Tasks/Why Tasks/Control Accounts/Usage Accounts/Visits Overview/Grid Live/Peek Outputs/Export Outputs/Keep Outputs/Quota Outputs/ListDestinations
 			Software/FindPacks Software/AddPack Software/AddSoftware Software/ListSoftware Software/RemoveSoftware
 			Datasets/AddDataset Datasets/RemoveDataset Datasets/ShareDataset Datasets/ListArchive Datasets/FindAliases Datasets/ForgetFiles
-			Datasets/ListDatasets Datasets/ShowDataset Datasets/WarmDataset Datasets/Open`,
+			Datasets/ListDatasets Datasets/ShowDataset Datasets/WarmDataset Datasets/Open Secrets/GetPathKey`,
 		api.Role_ROLE_ADMIN: `Admin/GetDirectory Admin/Apply Admin/IssueToken Admin/ListTokens Admin/Link Admin/DrainSite Admin/Revoke Admin/SetNodeState Admin/RotateKey
 			Admin/NoteBackup Quorum/Standing Quorum/DeclareLost Releases/GetRollout Releases/ReserveBuild Releases/AddRelease Releases/SetRelease Releases/RemoveRelease`,
 		api.Role_ROLE_SITE:   `Grid/Enter Demand/Offer Releases/ForSite`,
@@ -33,7 +33,7 @@ func callsByRole() map[api.Role]string {
 		api.Role_ROLE_STORE:  `Outputs/Whereabouts Custody/Tombstones Custody/DropCopies`,
 		api.Role_ROLE_ORIGIN: `Custody/SetHash Replicas/Compare Replicas/Vouch`,
 		// No token that an admin issues is good for these. A login needs none, and servers sign their own for each other.
-		api.Role_ROLE_UNSPECIFIED: `Login/GetProvider Login/Exchange Archive/List Archive/Hash Archive/HashAhead Archive/Rucio Handouts/Handed Tail/Look Tail/Fetch Tail/Follow Tail/Rebase`,
+		api.Role_ROLE_UNSPECIFIED: `Login/GetProvider Login/BeginDevice Login/PollDevice Login/Exchange Archive/List Archive/Hash Archive/HashAhead Archive/Rucio Handouts/Handed Tail/Look Tail/Fetch Tail/Follow Tail/Rebase`,
 	}
 }
 
@@ -132,6 +132,21 @@ func TestEveryLossOfARightEndsEveryUseOfIt(t *testing.T) {
 		lose("the end of a share", append(g.reads(guest)[:2], g.tried(g.inputs(guest))...), func() { g.Run("dataset", "share", "calib", "--without", "top") })
 		g.expect("by another share", true, kept)
 	}
+
+	// A removed version is read only by its owners, and by the readers of one that remains.
+	ada := g.As("ada", "higgs")
+	for _, text := range []string{"1", "2"} {
+		ada.Write(ada.Work, "map", []byte(text))
+		ada.Run("dataset", "upload", "field", "map")
+	}
+	g.Run("dataset", "share", "field", "--with", "top")
+	opened := func(token, ref string) []use {
+		return g.tried(tokensIn(must(g.Admin.As(token).Datasets.Open(t.Context(), &api.OpenRequest{Dataset: ref, Path: "map"}))))
+	}
+	guests, colleagues := opened(guest, "field@1"), append(opened(both, "field@1"), opened(both, "field@2")...)
+	g.Run("dataset", "rm", "field@1")
+	lose("the end of a removed version's share", guests, func() { g.Run("dataset", "share", "field", "--without", "top") })
+	lose("the removal of the last version", colleagues, func() { g.Run("dataset", "rm", "field@2") })
 
 	// Groups are in the token, so leaving one is a new token, and the revocation or expiry of the old.
 	g.expect("before leaving the group", true, g.reads(both))

@@ -92,6 +92,12 @@ func newest(r pebble.Reader, name string, pick func(*Header) bool) (found *Heade
 	return found, err
 }
 
+// EveryVersion lists those of a name, removed ones too, newest first.
+func EveryVersion(r pebble.Reader, name string) (versions []*Header, err error) {
+	_, err = newest(r, name, func(h *Header) bool { versions = append(versions, h); return false })
+	return versions, err
+}
+
 // List calls fn with every dataset, in name order and newest version first.
 func List(r pebble.Reader, fn func(*Header)) error {
 	return record.Each(r, datasetsKey(), datasetsKey().End(), func(_ record.Key, h *Header) (bool, error) {

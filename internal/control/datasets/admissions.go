@@ -2,13 +2,18 @@ package datasets
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -46,6 +51,51 @@ func withdrawnBy(r pebble.Reader, req *api.ShareDatasetRequest, before []*catalo
 			}
 		}
 	}
-	slices.Sort(shares)
-	return slices.Compact(shares), nil
+	if len(shares) == 0 {
+		return nil, nil
+	}
+	name, _, _ := strings.Cut(req.GetName(), "@")
+	lapsed, err := lapsedShares(r, name)
+	return slices.Compact(slices.Sorted(slices.Values(append(shares, lapsed...)))), err
+}
+
+// lapsedShares lists the shares of a name's removed versions that no longer let a group read by themselves, as CheckReader judges.
+func lapsedShares(r pebble.Reader, name string) (shares []uint64, _ error) {
+	last, err := catalog.LastRestricted(r, name)
+	if last == nil || err != nil {
+		return nil, err
+	}
+	versions, err := catalog.EveryVersion(r, name)
+	for _, h := range versions {
+		if !h.GetRemoved() || !h.GetSeal().GetRestricted() {
+			continue
+		}
+		for _, group := range slices.Compact(slices.Sorted(slices.Values(h.Readers()))) {
+			if group != h.GetDataset().GetGroup() && (last.GetRemoved() || !slices.Contains(last.Readers(), group)) {
+				shares = append(shares, api.ShareID(h.Ref(), group))
+			}
+		}
+	}
+	return shares, err
+}
+
+// withdraw ends the capabilities of the shares that list finds.
+func (svc *Service) withdraw(ctx context.Context, list func(pebble.Reader) ([]uint64, error)) error {
+	ended, err := frontend.Read(ctx, svc.Front, list)
+	if err != nil || len(ended) == 0 || svc.Withdraw == nil {
+		return err
+	}
+	return svc.Withdraw(ctx, ended, svc.Front.ReadEndMs())
+}
+
+// Each withdrawal sends every server and pilot a new directory, so a user may make only one a second, after a burst.
+const withdrawalsPerS, withdrawalBurst = 1, 60
+
+// awaitWithdrawing comes before a command that may end a share, since its withdrawal must then follow at once.
+func (svc *Service) awaitWithdrawing(ctx context.Context) error {
+	limiter, _ := svc.withdrawing.LoadOrStore(auth.Caller(ctx).GetName(), rate.NewLimiter(withdrawalsPerS, withdrawalBurst))
+	if limiter.(*rate.Limiter).Wait(ctx) != nil {
+		return connect.NewError(connect.CodeUnavailable, errors.New("you are removing or unsharing more than one dataset a second"))
+	}
+	return nil
 }

@@ -246,6 +246,9 @@ func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetReq
 	if len(req.GetKey()) > frontend.MaxKey {
 		return nil, invalid("the key is too long")
 	}
+	if err := svc.awaitWithdrawing(ctx); err != nil {
+		return nil, err
+	}
 	caller := callerOf(ctx)
 	svc.rights.RLock()
 	defer svc.rights.RUnlock()
@@ -263,7 +266,10 @@ func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetReq
 	result, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_RemoveDataset{RemoveDataset: &queue.RemoveDataset{
 		Name: h.Ref(), Key: req.GetKey(), User: caller.GetUser(), Admin: true,
 	}}})
-	return result.Dataset, err
+	if err != nil {
+		return nil, err
+	}
+	return result.Dataset, svc.withdraw(ctx, func(r pebble.Reader) ([]uint64, error) { return lapsedShares(r, h.GetDataset().GetName()) })
 }
 
 // checkUnawaited refuses to remove a second input of a task that has yet to start, and reads the dataset's list of files then.

@@ -43,6 +43,8 @@ type Service struct {
 	origins  *http.Client
 	disputed sync.Map // by auditedCopy: the path of one that this leader has found unlike the copy that was read
 
+	withdrawing sync.Map // by user: a *rate.Limiter
+
 	rights sync.RWMutex // keeps a share from coming between a look at who owns or reads a name, and the command that rests on it
 }
 

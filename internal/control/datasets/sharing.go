@@ -137,6 +137,11 @@ func (svc *Service) ShareDataset(ctx context.Context, req *api.ShareDatasetReque
 	} else if !svc.Front.Known(queue.Nights) {
 		return nil, frontend.ErrUpgrading
 	}
+	if len(req.GetWithout()) > 0 || req.GetGroup() != "" {
+		if err := svc.awaitWithdrawing(ctx); err != nil {
+			return nil, err
+		}
+	}
 	svc.rights.Lock()
 	defer svc.rights.Unlock()
 	var before []*catalog.Header
@@ -157,9 +162,5 @@ func (svc *Service) ShareDataset(ctx context.Context, req *api.ShareDatasetReque
 	if err != nil {
 		return nil, err
 	}
-	ended, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) ([]uint64, error) { return withdrawnBy(r, req, before) })
-	if len(ended) > 0 && svc.Withdraw != nil {
-		err = svc.Withdraw(ctx, ended, svc.Front.ReadEndMs())
-	}
-	return resp, err
+	return resp, svc.withdraw(ctx, func(r pebble.Reader) ([]uint64, error) { return withdrawnBy(r, req, before) })
 }
