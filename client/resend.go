@@ -47,17 +47,23 @@ func (c *Client) readSent(ctx context.Context, task uint64) (*sentFiles, error) 
 	} else if err != nil {
 		return nil, storeError(err)
 	}
+	key, err := c.pathKey(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if strings.HasSuffix(name, filetree.Suffix) {
 		index, err := filetree.Decode(contents[name], len(bundle.GetPacks()), softwareLimits())
 		s.base = &storedTree{index, bundle.GetPacks()}
 		for _, e := range index.GetEntries() {
 			s.entries[e.Path()] = e
 		}
+		key.revealAll(s.entries)
 		return s, err
 	}
 	if err := s.readTar(ctx, contents[name]); err != nil {
 		return nil, fmt.Errorf("read the files that were sent before: %w", err)
 	}
+	key.revealAll(s.entries)
 	return s, nil
 }
 

@@ -89,6 +89,11 @@ func (s *sending) send(ctx context.Context, l *attachments, software string) (bu
 // sendBundle stores what a task sends. A few small files go as a tar file, with no search for what the grid has.
 func (s *sending) sendBundle(ctx context.Context, t *tree, base *storedTree) (*api.Upload, error) {
 	const few = 256
+	key, err := s.pathKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t, base = key.hideAll(t, base)
 	if base != nil || t.bytes > filetree.MaxInline || len(t.entries) > few {
 		return s.sendTree(ctx, "bundle"+filetree.Suffix, t, base)
 	}
