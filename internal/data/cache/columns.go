@@ -25,6 +25,8 @@ const (
 	locateAhead = 32
 	// maxHelpers bounds the processes that read descriptions, and helperMemory each of them.
 	maxHelpers, helperMemory = 8, 1 << 30
+	// A file that takes one of those longer than quickly starts again with one of maxSlowHelpers others, so such files hold up only each other.
+	quickly, maxSlowHelpers = time.Second, 4
 	// helperPatience is how long one waits for bytes. The order then waits alone, and starts again, so a slow source holds up no other.
 	helperPatience = time.Second
 )
@@ -34,10 +36,25 @@ var (
 	errSlowSource    = errors.New("its description is slow to come")
 )
 
-// locator finds the blocks of selections.
-type locator struct {
+// helpers is a bounded set of processes.
+type helpers struct {
 	reader rootfile.Reader
 	turns  chan struct{}
+}
+
+func (h *helpers) locate(ctx context.Context, f rootfile.File, selections []*api.Selection) ([]rootfile.Ranges, error) {
+	select {
+	case h.turns <- struct{}{}:
+		defer func() { <-h.turns }()
+		return h.reader.Locate(ctx, f, selections)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// locator finds the blocks of selections.
+type locator struct {
+	quick, slow helpers
 
 	mu       sync.Mutex
 	defined  map[uint64]*api.Selection
@@ -46,7 +63,8 @@ type locator struct {
 
 func newLocator() *locator {
 	return &locator{
-		reader: rootfile.Reader{Memory: helperMemory}, turns: make(chan struct{}, maxHelpers),
+		quick:   helpers{rootfile.Reader{Memory: helperMemory, Patience: quickly}, make(chan struct{}, maxHelpers)},
+		slow:    helpers{rootfile.Reader{Memory: helperMemory}, make(chan struct{}, maxSlowHelpers)},
 		defined: map[uint64]*api.Selection{}, measured: map[uint64]*api.Measured{},
 	}
 }
@@ -120,17 +138,15 @@ func (l *locator) locate(ctx context.Context, p *stagingPass) (all rootfile.Rang
 
 // read has a helper read a file's description. It returns no ranges and no error if that does not tell them.
 func (l *locator) read(ctx context.Context, p *stagingPass) ([]rootfile.Ranges, error) {
-	select {
-	case l.turns <- struct{}{}:
-		defer func() { <-l.turns }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 	var fetchErr error
-	located, err := l.reader.Locate(ctx, rootfile.File{Size: p.order.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
+	file := rootfile.File{Size: p.order.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
 		fetchErr = p.copy(ctx, w, offset, length)
 		return fetchErr
-	}}, p.order.unlocated)
+	}}
+	located, err := l.quick.locate(ctx, file, p.order.unlocated)
+	if fetchErr == nil && errors.Is(err, rootfile.ErrTooMuch) {
+		located, err = l.slow.locate(ctx, file, p.order.unlocated)
+	}
 	if fetchErr != nil || ctx.Err() != nil {
 		return nil, cmp.Or(ctx.Err(), fetchErr)
 	} else if _, foreign := errors.AsType[rootfile.BadFileError](err); err != nil && !foreign {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -133,6 +134,32 @@ func TestAFileWhoseColumnsCannotBeFoundIsStagedWhole(t *testing.T) {
 		found, _ := r.files.Load(uint64(i + 1))
 		waittest.Until(t, "the whole file", p.knows(found.(*file), content.AllParts))
 		r.wantSent(0, found.(*file))
+	}
+}
+
+func TestFilesThatAreSlowToReadLeaveHelpersForOthers(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 64<<20)
+	c, s := r.caches["c0"], columns("b")
+	l := c.stager.locator
+	l.quick.reader.Patience = time.Nanosecond // so every file is slow
+	for range maxSlowHelpers {
+		l.slow.turns <- struct{}{}
+	}
+	var files []*file
+	for range maxHelpers + 1 {
+		files = append(files, r.addTree())
+		c.stager.obey(byColumn(files[len(files)-1], "", s))
+	}
+	waittest.Until(t, "all to wait with no quick helper held", func() bool {
+		waiting, _ := waittest.Inside("(*helpers).locate")
+		return waiting >= len(files) && len(l.quick.turns) == 0
+	})
+	for range maxSlowHelpers {
+		<-l.slow.turns
+	}
+	waittest.Until(t, "the orders to end", func() bool { return len(c.stager.history()) == len(files) })
+	for _, f := range files {
+		r.wantOnly(f, s)
 	}
 }
 

@@ -37,6 +37,9 @@ type BadFileError string
 
 func (e BadFileError) Error() string { return string(e) }
 
+// ErrTooMuch means that a file has used up a Reader's patience.
+const ErrTooMuch = BadFileError("its description is too large")
+
 // Fetch copies some of a file's bytes.
 type Fetch func(w io.Writer, offset, length int64) error
 
@@ -112,16 +115,15 @@ func (rd *Reader) ask(ctx context.Context, q question, fetch Fetch) (none reply,
 
 // askBriefly gives up on a file that takes long to read, or has more than maxRead of descriptions. Waiting for its bytes does not count.
 func (rd *Reader) askBriefly(ctx context.Context, q question, fetch Fetch) (reply, error) {
-	const tooMuch = BadFileError("its description is too large")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	left, since, fetched := cmp.Or(rd.Patience, briefly), time.Now(), int64(0)
-	timer := time.AfterFunc(left, func() { cancel(tooMuch) })
+	timer := time.AfterFunc(left, func() { cancel(ErrTooMuch) })
 	defer timer.Stop()
 	return rd.ask(ctx, q, func(w io.Writer, offset, length int64) error {
 		timer.Stop()
 		if left, fetched = left-time.Since(since), fetched+length; fetched > maxRead {
-			return tooMuch
+			return ErrTooMuch
 		}
 		defer func() { since = time.Now(); timer.Reset(left) }()
 		return fetch(w, offset, length)
