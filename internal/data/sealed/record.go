@@ -1,11 +1,10 @@
 // Package sealed is how blocks lie on a cache's disk and travel to its readers.
 //
-// TLS would encrypt a block again for every reader. Here it is encrypted once, as it is
-// stored, under a key that belongs to its file. A reader opens a TLS connection and sends its
-// requests through that. The replies come back beside TLS, on the same socket: short
-// messages, the file's key among them, sealed under a key that the TLS session exports, and
-// then the records as they lie on disk. The reader decrypts each and proves it against the
-// file's hash. An onlooker learns sizes, and that two readers were sent the same block.
+// A block is stored under a key that belongs to its file, and never leaves the cache. A reader
+// opens a TLS connection and sends its requests through that. The replies come back beside TLS,
+// on the same socket: short messages, the reply's own key among them, sealed under a key that
+// the TLS session exports, and then the records under the reply's key. The reader decrypts each
+// and proves it against the file's hash. An onlooker learns only sizes.
 package sealed
 
 import (

@@ -136,6 +136,30 @@ func TestNothingPrivateIsOnTheWire(t *testing.T) {
 	})
 }
 
+func TestAnEarlierReadersKeyOpensNoLaterReply(t *testing.T) {
+	keys := make(chan Key, 2)
+	data := bytes.Repeat([]byte("private data "), 20)
+	file, stored, records := sealAll(t, data)
+	f := startWith(t, func(_ context.Context, _ *api.ReadRequest, reply *Reply) error {
+		reply.Begin(file, stored, 0)
+		keys <- reply.key
+		return reply.Send(joined(records, 0, 1))
+	})
+	f.data, f.file = data, file
+	opensLastReply := func(key Key) (opens bool) {
+		f.wire.locked(func() {
+			_, err := key.Cipher(file).open(nil, f.wire.sent[len(f.wire.sent)-len(records[0]):], 0)
+			opens = err == nil
+		})
+		return opens
+	}
+	f.mustRead()
+	f.mustRead()
+	if earlier, own := opensLastReply(<-keys), opensLastReply(<-keys); earlier || !own {
+		t.Errorf("it is opened by the earlier reader's key: %t; by its own: %t", earlier, own)
+	}
+}
+
 func TestNoFlippedBitGetsThrough(t *testing.T) {
 	f := start(t, nil)
 	const messageLen = 3 + 1 + 8 + 32 + keyLen + 4 + macLen

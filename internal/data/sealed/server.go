@@ -2,6 +2,8 @@ package sealed
 
 import (
 	"context"
+	"crypto/cipher"
+	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -58,7 +60,10 @@ type Reply struct {
 	extended time.Time
 	buffers  *sync.Pool
 	file     content.File
-	key      Key
+	stored   cipher.AEAD // opens the records that Send is given
+	key      Key         // of this reply alone
+	sent     cipher.AEAD // of key
+	nonce    nonce
 	follows  bool         // the last record sent was of the block before the next, and not wide
 	wide     bool         // the reader is of release 0.6
 	joined   content.Wide // for it
@@ -71,9 +76,11 @@ type Reply struct {
 	err      error  // of a write, after which the connection is of no use
 }
 
-// Begin names the file and its key, and says how many of the blocks were not held when asked for. It goes out together with the first records.
-func (r *Reply) Begin(f content.File, key Key, missed int64) {
-	r.file, r.key = f, key
+// Begin names the file, and says how many of the blocks were not held when asked for. It goes out together with the first records.
+// The key under which those are stored stays here, or a reader could open later replies to others.
+func (r *Reply) Begin(f content.File, stored Key, missed int64) {
+	_, _ = cryptorand.Read(r.key[:]) // it never fails
+	r.file, r.stored, r.sent = f, newAEAD(stored[:]), newAEAD(r.key[:])
 	kind := byte(kindFile)
 	if r.wide {
 		kind = kindWideFile
@@ -82,11 +89,37 @@ func (r *Reply) Begin(f content.File, key Key, missed int64) {
 	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kind), uint64(f.Size))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.unsent = r.messages.seal(r.unsent, binary.BigEndian.AppendUint32(append(append(message, f.Hash[:]...), key[:]...), uint32(min(missed, math.MaxUint32))))
+	r.unsent = r.messages.seal(r.unsent, binary.BigEndian.AppendUint32(append(append(message, f.Hash[:]...), r.key[:]...), uint32(min(missed, math.MaxUint32))))
 }
 
-// Send sends the next blocks. It may overwrite their records.
+// Send sends the next blocks. It overwrites their records.
 func (r *Reply) Send(records Records) error {
+	for at, record := range records.each(r.file.Size) {
+		end := len(record) - checksumLen
+		if records.Wide {
+			r.rekey(record[1:end], ofWide, at/content.WideBlocks)
+		} else {
+			head := headLen(r.file.Size, at)
+			r.rekey(record[1:head], ofHead, at)
+			r.rekey(record[head:end], ofRest, at)
+		}
+		clear(record[end:]) // no reader checks it, and it would be the same in every reply
+	}
+	return r.send(records)
+}
+
+// rekey puts one encryption under the reply's key, in place. One that is damaged goes out as zeros, which the reader refuses and reports.
+func (r *Reply) rekey(sealed []byte, of byte, number int64) {
+	nonce := r.nonce.set(of, uint64(number))
+	if plain, err := r.stored.Open(sealed[:0], nonce, sealed, nil); err == nil {
+		r.sent.Seal(sealed[:0], nonce, plain, nil)
+	} else {
+		clear(sealed)
+	}
+}
+
+// send is Send for records under the reply's key.
+func (r *Reply) send(records Records) error {
 	r.extendDeadline()
 	switch {
 	case r.wide && records.End > records.First:

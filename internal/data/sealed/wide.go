@@ -75,7 +75,7 @@ func (r *Reply) sendStoredWide(records Records) error {
 			err = r.sendStoredWide(part)
 		} else {
 			err = r.reseal(part, func(c *Cipher, buf []byte, b content.Block) error {
-				return r.Send(Records{First: b.Index, End: b.Index + 1, Bytes: c.Seal(buf, b)})
+				return r.send(Records{First: b.Index, End: b.Index + 1, Bytes: c.Seal(buf, b)})
 			})
 		}
 		if err != nil {
