@@ -246,7 +246,7 @@ func (n *Node) watch(ctx context.Context) error {
 	for failures := 0; ctx.Err() == nil; {
 		var err error
 		if !joined || n.current.Load().stale() {
-			if err = n.join(ctx); err == nil && n.current.Load().premature() { // a clock is still wrong
+			if err = n.join(ctx); err == nil && n.current.Load().stale() { // a clock is still wrong
 				err = n.poll(ctx)
 			}
 		} else {
