@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +24,8 @@ import (
 
 // strandedHold is how long a check waits for a search before it says that one is under way.
 const strandedHold = 2 * time.Second
+
+const stillLooking = "the leader is still looking for files that are only at the origins "
 
 // A strandedSearch looks for a file of a dataset that only origins that are down or draining have.
 type strandedSearch struct {
@@ -87,10 +90,11 @@ func (s *Stranded) Problem(ctx context.Context, nodes []*api.NodeState) string {
 	case <-ctx.Done():
 	case <-time.After(strandedHold):
 	}
-	return "the leader is still looking for files that are only at the origins " + wanted.leaving
+	return stillLooking + wanted.leaving
 }
 
 // MayRemove refuses the removal of an origin that still answers, unless the others have its files. One that is down may be lost for good.
+// Its errors are Connect errors.
 func (s *Stranded) MayRemove(ctx context.Context, nodes []*api.NodeState, name string) error {
 	i := slices.IndexFunc(nodes, func(n *api.NodeState) bool { return n.GetNode().GetName() == name && n.GetUp() })
 	if i < 0 {
@@ -98,10 +102,20 @@ func (s *Stranded) MayRemove(ctx context.Context, nodes []*api.NodeState, name s
 	}
 	leaver := proto.CloneOf(nodes[i])
 	leaver.Node.Draining = true
-	if problem := s.Problem(ctx, slices.Replace(slices.Clone(nodes), i, i+1, leaver)); problem != "" {
-		return fmt.Errorf("%s. Drain %s and wait for `tess grid --check` to pass, or to give such files up, stop it first", problem, name)
+	return s.verdict(s.Problem(ctx, slices.Replace(slices.Clone(nodes), i, i+1, leaver)), name)
+}
+
+// verdict lets a check that has passed stand for a search that is still running, since that may take hours.
+func (s *Stranded) verdict(problem, name string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch running := strings.HasPrefix(problem, stillLooking); {
+	case problem == "", running && s.last != nil && s.last.problem == "":
+		return nil
+	case running:
+		return connect.NewError(connect.CodeUnavailable, errors.New(problem))
 	}
-	return nil
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s. Drain %s and wait for `tess grid --check` to pass, or to give such files up, stop it first", problem, name))
 }
 
 // searchFor starts a search, unless a recent one was about the same origins. It returns the one to report.

@@ -117,7 +117,7 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 	}
 	if removing && target.Role == api.Role_ROLE_ORIGIN && s.MayRemoveOrigin != nil {
 		if err := s.MayRemoveOrigin(ctx, s.Nodes(), req.Name); err != nil {
-			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+			return nil, err
 		}
 	}
 	// A matchmaker leaves the group and then the directory, and an earlier try may have ended between the two.
