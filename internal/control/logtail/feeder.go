@@ -186,7 +186,7 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 	for wasKeeper := false; ; {
 		grown := f.Log.Grown()
 		f.mu.Lock()
-		keeps, inOffice, paused, kept := f.office.keeps(f.name), f.office.inOffice(), f.office.paused, f.office.lastTold()
+		keeps, inOffice, paused, kept := f.office.keeps(f.name), f.office.inOffice(), f.office.paused, cmp.Or(f.office.lastTold(), f.office.floor)
 		f.mu.Unlock()
 		// Acknowledgements from before the last state may still ask for one. In a pause, a successor may need the old one.
 		if keeps && !f.sending && (after == nil || wantsState.Load() && !paused && time.Since(rebasedAt) > heartbeat) {

@@ -1,6 +1,7 @@
 package logtail
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -15,6 +16,7 @@ import (
 // A new leader is past that state, so it must learn which entry it ends at, and build it again from a store's log.
 // It learns that from the last leader, which logs how far it has got when the stores fail, and tells no more until it has taken
 // that back. One that had no need or no time to may have told a store that two had all its entries. If it did neither, nobody can know.
+// That state then lies between one that two stores had and the present one, so what those two agree on can still be read.
 
 // A Rebuild applies entries to a state, up to one index, and calls hold with the result. It returns once all have released that.
 type Rebuild func(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], last uint64, hold func(*replica.Still)) error
@@ -81,8 +83,9 @@ func (s *Service) rebuildTold(ctx context.Context, o *office, pass string, key s
 	for failures := 0; dial.Pause(ctx, failures, time.Minute) == nil; failures++ {
 		var last uint64
 		var from *api.Node
+		var exact bool
 		if s.until(ctx, func() bool {
-			last = o.lastTold()
+			last, exact = cmp.Or(o.lastTold(), o.floor), o.lastTold() > 0
 			from = o.source(last)
 			return s.told == nil && from != nil && o.ledger.Required && o.stalled() != nil
 		}) != nil {
@@ -93,6 +96,13 @@ func (s *Service) rebuildTold(ctx context.Context, o *office, pass string, key s
 				return errGoneOn
 			}
 			return s.Rebuild(in, in.entries, last, func(told *replica.Still) {
+				if !exact {
+					var err error
+					if told, err = told.Unchanged(); err != nil {
+						return // the leadership has ended
+					}
+					defer told.Release()
+				}
 				s.update(o, func() {
 					if s.office == o && s.told == nil {
 						s.told = told.Hold()

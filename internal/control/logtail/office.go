@@ -47,6 +47,7 @@ type office struct {
 	held     uint64 // as far as may be told
 	paused   bool   // the log says, or may come to say, that no more is told
 	asked    uint64 // paused_at in the last command of pause
+	floor    uint64 // an index that two stores have had under an earlier leader, who may have told more
 	inherits bool   // two stores have had every entry of the reign before
 }
 
@@ -158,6 +159,9 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 		o.store(name).owed = committed
 	}
 	o.noteKept(s.Kept)
+	if s.Kept.CompareGroup(o.self) == 0 && !o.ledger.lacks(s.Kept, o.self.At(o.self.Term, committed)) {
+		o.floor = max(o.floor, s.Kept.GetIndex())
+	}
 	if s.Committed.CompareGroup(o.self) == 0 {
 		o.heardTerm = max(o.heardTerm, s.Committed.GetTerm())
 	}
