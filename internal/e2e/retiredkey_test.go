@@ -95,3 +95,14 @@ func restoreWithNewAdmin(t *testing.T, g *gridtest.Grid, members []string) {
 	g.Run("admin", "restore", "b", "--backup-only", "--dir", first.Dir, "--name", first.Name, "--address", first.Address, "--save", config)
 	g.Admin = g.Admin.As(must(client.LoadConfig(config)).Token)
 }
+
+func TestARestoreRetiresAKeyBeforeAnyServerHasJoined(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	members := named(g, "matchmaker")
+	backUpAndRetire(g)
+	restoreWithNewAdmin(t, g, members)
+	if keys := node.SavedDirectory(g.Process(members[0]).Dir).GetKeyIds(); !slices.Equal(keys, []uint32{2}) {
+		t.Errorf("it starts with the keys %v", keys)
+	}
+}

@@ -139,7 +139,13 @@ func TestGoingBackToABackupDeletesNothingThatWasKeptAndSharesNothingAgain(t *tes
 	if shown, _, code := bob.Try("dataset", "show", "u"); code == 0 {
 		t.Errorf("the group is let in again: %s", shown)
 	}
-	restoreUnheard(t, g)
-	startNodes(t, g, named(g, "store")...)
-	expect(0, 0, 0)
+	for _, silent := range [][]string{named(g, "store")[1:], named(g, "store")} {
+		wipe(t, g, named(g, "matchmaker")...)
+		for _, name := range silent {
+			g.Kill(name)
+		}
+		g.Run(restoreInto(g, "b", "--backup-only")...)
+		startNodes(t, g, slices.Concat(named(g, "matchmaker"), silent)...)
+		expect(0, 0, 0)
+	}
 }

@@ -4,7 +4,7 @@
 
 **How it shows.** The three central stores are down, and a region's two are up. `submit` exits 75, where 0.7.0 accepted it.
 
-**Fix.** When one store is left outside a zone, the leader logs that any two stores will do. It acts on that once two zones have the entry, so an older disk hears of it at its start, and a newer one waits for all stores but one. It takes the waiver back when stores return, and never gives one that would stop a start which zones allow. So a centre that is lost store by store no longer stops the grid.
+**Fix.** When one store has been left outside a zone for a lease, the leader logs that any two stores will do. It acts on that once two zones have the entry, so an older disk hears of it at its start, and a newer one waits for all stores but one. It takes the waiver back when stores return, and never gives one that would stop a start which zones allow. So a centre that is lost store by store no longer stops the grid.
 
 **Why the rest stays.** If the central stores all go at once, none has the entry. Suppose that the region confirms a task alone. The matchmaker's disk is then put back, and it starts with the centre up and the region silent. It sees just what it would in 3506, where no such task exists. So it must wait there, or refuse here, or forget the task.
 

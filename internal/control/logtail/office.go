@@ -38,8 +38,9 @@ type office struct {
 	// spreads says that the group may be doubted at its next start. What it tells must then be in two zones.
 	spreads bool
 	// waived is an index from after the ledger came to say anywhere, or 0. Zones count until two of them have that.
-	waived uint64
-	stores map[string]*store
+	waived     uint64
+	fragileFor int // calls of waive
+	stores     map[string]*store
 	// heardTerm is that of the last leader of this history whom some store has known in office.
 	heardTerm uint64
 

@@ -297,7 +297,7 @@ func (s *Service) Lead(ctx context.Context) {
 				next = &Command{Kind: &Command_Require{true}}
 			} else if mayPause || o.paused {
 				if next = o.pause(committed); next == nil && mayPause {
-					next = o.waive(committed)
+					next = o.waive(committed, int(d.Lease()/review))
 				}
 			}
 		})

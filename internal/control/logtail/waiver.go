@@ -5,7 +5,8 @@ package logtail
 // of it at its start, and one from after it waits for all the stores but one.
 
 // waive returns the command, if any, by which the log is to say whether zones count.
-func (o *office) waive(committed uint64) *Command {
+// A waiver must have been needed for patience calls in a row, since a machine that reboots may stop a store just before the leader.
+func (o *office) waive(committed uint64, patience int) *Command {
 	if !o.inOffice() || o.doubted && o.count(func(s *store) bool { return !s.fenced }) > 1 {
 		return nil
 	}
@@ -15,13 +16,17 @@ func (o *office) waive(committed uint64) *Command {
 	} else if o.waived == 0 {
 		o.waived = committed
 	}
-	if wanted == o.ledger.GetAnywhere() {
+	if o.fragileFor++; !wanted {
+		o.fragileFor = 0
+	}
+	if wanted == o.ledger.GetAnywhere() || wanted && o.fragileFor <= patience {
 		return nil
 	}
 	return &Command{Kind: &Command_Anywhere{wanted}}
 }
 
-// needsWaiver reports whether the loss of one more store could leave only one zone. It never gives up a start that zones would allow now.
+// needsWaiver reports whether the loss of one more store could leave only one zone. It never gives up a start
+// that zones would allow, whichever of the silent stores return: no two of those share a zone.
 func (o *office) needsWaiver() bool {
 	up, down, largest := map[string]int{}, map[string]int{}, 0
 	for _, s := range o.stores {
@@ -36,5 +41,5 @@ func (o *office) needsWaiver() bool {
 	if len(up) < 2 { // it is too late for one, and too early to end one
 		return o.ledger.GetAnywhere()
 	}
-	return largest > 1 && working == largest+1 && (len(down) > 1 || len(o.stores)-working == 1)
+	return largest > 1 && working == largest+1 && len(down) == len(o.stores)-working
 }

@@ -1,6 +1,7 @@
 package logtail
 
 import (
+	"slices"
 	"testing"
 
 	"example.org/tess/api"
@@ -17,7 +18,7 @@ func TestASmallGroupGoesOnWithARegionAfterLosingTheCentreStoreByStore(t *testing
 	expect := func(when string, anywhere bool, up ...string) {
 		t.Helper()
 		for range 2 {
-			if c := o.waive(committed); c != nil {
+			if c := o.waive(committed, 0); c != nil {
 				o.ledger = o.ledger.after(c)
 			}
 			committed++
@@ -39,13 +40,29 @@ func TestASmallGroupGoesOnWithARegionAfterLosingTheCentreStoreByStore(t *testing
 
 	restarted := smallGroup()
 	restarted.ledger = o.ledger
-	if turnTo(restarted, "0", "1"); restarted.inOffice() || restarted.waive(committed) != nil {
+	if turnTo(restarted, "0", "1"); restarted.inOffice() || restarted.waive(committed, 0) != nil {
 		t.Error("a disk of that time starts without the region")
 	}
 	turnTo(o, "0", "1")
 	o.lost("2", errBroken)
 	o.lost("3", errBroken)
 	expect("with the centre alone", false, "0", "1")
+}
+
+func TestNoWaiverIsGivenInHasteOrWhileARegionIsSilent(t *testing.T) {
+	for silent, want := range map[string]int{"0": 10, "045": -1} {
+		o := smallGroup()
+		o.list([]*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "b"}, {Name: "2", Region: "r"}, {Name: "3", Region: "r"}, {Name: "4", Region: "s"}, {Name: "5", Region: "s"}})
+		for name := range o.stores {
+			o.claimed(name, false)
+		}
+		for _, name := range silent {
+			o.lost(string(name), errBroken)
+		}
+		if got := slices.IndexFunc(make([]bool, 20), func(bool) bool { return o.waive(3, 10) != nil }); got != want {
+			t.Errorf("with the stores %s silent, the waiver comes at call %d", silent, got)
+		}
+	}
 }
 
 func TestSeedsWithZones(t *testing.T) {

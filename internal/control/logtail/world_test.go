@@ -190,7 +190,7 @@ func (w *world) lead(l *leader) {
 			if w.pauses {
 				c = l.office.pause(l.committed)
 			} else if w.zones {
-				c = l.office.waive(l.committed)
+				c = l.office.waive(l.committed, 0)
 			}
 		}
 		l.log = append(l.log, w.entry(l.self.Term, c))

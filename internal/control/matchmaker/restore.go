@@ -111,7 +111,7 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 	}
 	latest := cmp.Or(found.Forgotten, found)
 	wishes := latest.Spent.Wishes
-	if latest.From == "" && !latest.Whole && !latest.Unwitnessed { // no store's log was read
+	if !latest.Whole && !latest.Unwitnessed { // two stores that it lacks may have had more
 		wishes = wishes.Unknown()
 	}
 	lost.Paced, lost.Wishes = latest.Registry.AllReported(queue.Mended), wishes.Since(found.Spent.Wishes)

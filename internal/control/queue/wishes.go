@@ -2,6 +2,7 @@ package queue
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -31,14 +32,21 @@ func wishesIn(r pebble.Reader) (Wishes, error) {
 // Since returns those that differ from a backup's, for what that has.
 func (w Wishes) Since(backup Wishes) Wishes {
 	changed := newWishes()
-	for task, was := range backup.keepsMs {
-		if keep, remains := w.keepsMs[task]; remains && was != 0 && (keep == 0 || keep > was) {
-			changed.keepsMs[task] = keep
+	var forgotten []*catalog.Header
+	for ref, h := range w.shares {
+		if was := backup.shares[ref]; was == nil {
+			forgotten = append(forgotten, h)
+		} else if !proto.Equal(h, was) {
+			changed.shares[ref] = h
 		}
 	}
-	for ref, was := range backup.shares {
-		if h := w.shares[ref]; h != nil && !proto.Equal(h, was) {
-			changed.shares[ref] = h
+	for task, was := range backup.keepsMs {
+		switch keep, remains := w.keepsMs[task]; {
+		case !remains || was == 0:
+		case keep == 0 || slices.ContainsFunc(forgotten, func(h *catalog.Header) bool { return h.GetSeal().MadeOf(task) }):
+			changed.keepsMs[task] = 0
+		case keep > was:
+			changed.keepsMs[task] = keep
 		}
 	}
 	return changed
@@ -46,7 +54,7 @@ func (w Wishes) Since(backup Wishes) Wishes {
 
 // Unknown stands for the wishes that followed w, if no log shows them. Any task may have been kept for ever.
 func (w Wishes) Unknown() Wishes {
-	later := newWishes()
+	later := Wishes{map[uint64]int64{}, w.shares}
 	for task := range w.keepsMs {
 		later.keepsMs[task] = 0
 	}

@@ -31,8 +31,8 @@ func (s *Service) Recall(ctx context.Context, d *api.Directory) error {
 		return nil
 	}
 	_, err := s.change(ctx, func(next *State) error {
-		next.recallDenials(d, s.log.Status().Members)
-		return nil
+		next.recall(d, s.log.Status().Members)
+		return s.replaceRetiredKeys(next)
 	})
 	return err
 }
@@ -45,6 +45,10 @@ func (s *State) recall(lost *api.Directory, members []replica.Member) {
 	}
 	s.Lost.AfterEpoch = lost.Epoch
 	s.recallDenials(lost, members)
+	s.recallKeys(lost)
+}
+
+func (s *State) recallKeys(lost *api.Directory) {
 	// A later key than the backup's is gone, and its number may have been given again.
 	if oldest := slices.Min(lost.KeyIds); oldest <= s.Lost.NewestKey {
 		s.retireKeysBefore(oldest)

@@ -2,6 +2,8 @@ package registry
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,7 +31,7 @@ func (r Restorer) keepIssued(b *pebble.Batch, next *State) error {
 		tx.Put(personKeys().Text(p.GetName()), p)
 	}
 	for _, t := range r.Issued.GetTokens() {
-		if next.Masters[t.GetKeyId()] != nil { // a later key is gone, and its number may be given again
+		if t.GetKeyId() <= next.Lost.GetNewestKey() { // a later key is gone, and its number may be given again
 			tx.Put(tokenKeys().Text(t.GetClaims().GetName()).Text(t.GetClaims().GetId()), t)
 		}
 	}
@@ -54,6 +56,9 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	next.recallDenials(r.Forgotten, matchmakers)
 	if r.Forgotten != nil {
 		d.Withdrawn = r.Forgotten.GetWithdrawn()
+		if next.recallKeys(r.Forgotten); next.trustsRetiredKey() {
+			next.retireBackupsKeys(slices.Collect(maps.Values(next.NodeTokens)))
+		}
 	}
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
 		return nil, err

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -18,7 +21,11 @@ const (
 )
 
 // New returns a logger whose lines are written when it returns, unless out has fallen behind.
-func New(out io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(&writer{out: out}, nil)) }
+// From then on, a standard stream that has lost its reader does not end the process.
+func New(out io.Writer) *slog.Logger {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // children would inherit signal.Ignore
+	return slog.New(slog.NewTextHandler(&writer{out: out}, nil))
+}
 
 type writer struct {
 	out io.Writer

@@ -1,6 +1,8 @@
 package logs
 
 import (
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -35,4 +37,23 @@ func TestALogThatHangsIsWaitedForOnce(t *testing.T) {
 			t.Errorf("the log has %d bytes, and ends in %q", len(got), got[len(got)-200:])
 		}
 	})
+}
+
+func TestALogThatHasLostItsReaderEndsNoProcess(t *testing.T) {
+	const child = "TESS_TEST_CHILD"
+	if os.Getenv(child) != "" {
+		New(os.Stderr).Info("anybody there?")
+		return
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader.Close()
+	defer writer.Close()
+	server := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+	server.Env, server.Stderr = append(os.Environ(), child+"=1"), writer
+	if err := server.Run(); err != nil {
+		t.Error(err)
+	}
 }
