@@ -20,9 +20,11 @@ func (d *hungDisk) Write(p []byte) (int, error) {
 }
 
 func TestALogThatHangsIsWaitedForOnce(t *testing.T) {
+	disk := new(hungDisk)
+	log := New(disk)
 	synctest.Test(t, func(t *testing.T) {
-		disk := &hungDisk{mended: make(chan struct{})}
-		log, began := New(disk), time.Now()
+		disk.mended = make(chan struct{})
+		began := time.Now()
 		for i := range 2000 {
 			log.Info(strings.Repeat("x", 1000), "n", i)
 		}
