@@ -20,15 +20,15 @@ const (
 
 // run is the reading done by one run of the program. A response spoils it if the grid held it up and the program did not take all of it.
 type run struct {
-	ctx      context.Context
-	requests sync.WaitGroup
-	failed   func(error)
-	slack    time.Duration
-	freeze   time.Duration // the shortest of the pilot's that counts
-	whole    bool          // see Session.Whole
-	prompt   bool          // see Session.Prompt
-	touched  func(file *api.File, offset, length int64)
-	extents  extents
+	ctx         context.Context
+	requests    sync.WaitGroup
+	failed      func(error)
+	slack       time.Duration
+	freezeSlack time.Duration
+	whole       bool // see Session.Whole
+	prompt      bool // see Session.Prompt
+	touched     func(file *api.File, offset, length int64)
+	extents     extents
 
 	impatience impatience // needs mu
 
@@ -54,7 +54,7 @@ type run struct {
 func newRun(ctx context.Context, s *Session, failed func(error)) *run {
 	r := &run{
 		ctx: ctx, slack: s.server.Slack, whole: s.Whole, prompt: s.Prompt, touched: s.Touched, failed: failed, unopened: slices.Clone(s.expected),
-		open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now(), freeze: patience + s.server.Slack + s.server.FreezeSlack,
+		open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now(), freezeSlack: s.server.FreezeSlack,
 		extents: extents{ctx: ctx, source: s.source, buffers: &s.server.buffers, turns: make(chan struct{}, fetchers), byInput: map[*api.Input][]*extent{}},
 	}
 	r.impatience.begin(s.Events)
@@ -94,7 +94,7 @@ func (r *run) spoil() {
 // noteTime needs r.mu. Whoever runs first after a freeze finds it.
 func (r *run) noteTime() {
 	now := time.Now()
-	if now.Sub(r.ticked) >= r.freeze {
+	if now.Sub(r.ticked) >= patience+r.slack+r.freezeSlack {
 		r.thawed = now
 		if r.files == 0 && len(r.unopened) > 0 {
 			r.spoil()
