@@ -183,7 +183,8 @@ func SpentIn(r pebble.Reader) (Spent, error) {
 // Only the restore applies it: the others get the state that it leaves.
 func EncodeRestored(founded time.Time, lost Spent, newKey func() uint64) ([]byte, error) {
 	// Any seed may have been given under a key that the state knows, even under that of a task which has yet to start.
-	orNew := func(next *api.Seeds) *api.Seeds { return cmp.Or(next, &api.Seeds{Key: newKey()}) }
+	key := newKey() // of both counters, as in takeSeeds
+	orNew := func(next *api.Seeds) *api.Seeds { return cmp.Or(next, &api.Seeds{Key: key}) }
 	return Encode(&Command{Kind: &Command_Restored{&Restored{
 		Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: orNew(lost.Seeds), RangeSeeds: orNew(lost.RangeSeeds), Versions: lost.Versions, Paced: lost.Paced,
 		KeepsMs: lost.keepsMs, Shares: slices.Collect(maps.Values(lost.shares)),

@@ -16,19 +16,29 @@ func (i *Info) GivesMore() bool {
 }
 
 // takeSeeds gives a task numbers that no other has had under their key. When they run out, the task's own key starts them anew.
-// Tasks that go by entries take thousands for each file, so they have a key of their own, and do not use up the others'.
+// Tasks that go by entries take thousands for each file. So they count down from the other end, and move on to a key of their own when they meet the others.
 func (c *Counters) takeSeeds(info *Info, count uint64) {
-	next := &c.Seeds
-	if info.GetTakesRangeSeeds() {
-		next, count = &c.RangeSeeds, uint64(info.GetSpan())*uint64(info.GetSeedsPerJob())
+	next, other, ranges := &c.Seeds, c.GetRangeSeeds(), info.GetTakesRangeSeeds()
+	if ranges {
+		next, other, count = &c.RangeSeeds, c.GetSeeds(), uint64(info.GetSpan())*uint64(info.GetSeedsPerJob())
 	}
 	if count == 0 {
 		return
 	}
-	if *next != nil && (*next).GetFirst()+count <= api.MaxSeed {
+	if *next == nil && other != nil {
+		*next = &api.Seeds{Key: other.GetKey()}
+	}
+	used := (*next).GetFirst()
+	if ranges && other.GetKey() == (*next).GetKey() {
+		used += other.GetFirst()
+	}
+	if *next != nil && used+count <= api.MaxSeed {
 		info.Seeds = *next
 	}
 	*next = &api.Seeds{Key: info.GetSeeds().GetKey(), First: info.GetSeeds().GetFirst() + count}
+	if ranges {
+		info.Seeds = &api.Seeds{Key: (*next).GetKey(), First: api.MaxSeed - min((*next).GetFirst(), api.MaxSeed)}
+	}
 }
 
 // SeedsOf is nil unless the task has seeds.

@@ -37,3 +37,21 @@ func TestTasksThatGoByEntriesShareNoSeedsAndSpareTheOthers(t *testing.T) {
 		t.Errorf("they have %d distinct seeds, and the others' are at %v", len(distinct), c.GetSeeds())
 	}
 }
+
+func TestTasksWithAndWithoutEntriesShareNoSeeds(t *testing.T) {
+	const files, steps = 5, 5 * api.EntrySteps
+	for _, order := range [][]bool{{false, true, false, true}, {true, false, true, false}} {
+		var c Counters
+		distinct := map[uint64]bool{}
+		for task, ranges := range order {
+			info := &Info{Seeds: &api.Seeds{Key: uint64(task + 1)}, Span: files, SeedsPerJob: api.EntrySteps, TakesRangeSeeds: ranges}
+			c.takeSeeds(info, steps)
+			for step := range steps {
+				distinct[info.SeedsOf(0).Of(step)] = true
+			}
+		}
+		if len(distinct) != len(order)*steps {
+			t.Errorf("%d seeds repeat", len(order)*steps-len(distinct))
+		}
+	}
+}
