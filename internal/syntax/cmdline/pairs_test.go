@@ -11,4 +11,9 @@ func TestTwoListsInAWordAreTakenSideBySide(t *testing.T) {
 	if err != nil || !slices.Equal(got, []string{"--pair=a,x", "--pair=b,y", "x", "y"}) {
 		t.Errorf("got %q, %v", got, err)
 	}
+	for script, sound := range map[string]bool{"fit --pair={inputs},{nn}": false, "fit {inputs} --nn {nn}": true, "cat {inputs};cat {nn}": true} {
+		if got, err := Fill([]string{"sh", "-c", script}, known); (err == nil) != sound {
+			t.Errorf("%s gives %q, %v", script, got, err)
+		}
+	}
 }

@@ -32,6 +32,9 @@ func fillScript(script, shell string, known []Value) (string, error) {
 	if len(values) == 0 {
 		return script, nil
 	}
+	if err := refusePairs(marked, values); err != nil {
+		return "", err
+	}
 	writers, unreadable := locate(marked, shell, 0)
 	var failure error
 	next := 0
@@ -48,6 +51,22 @@ func fillScript(script, shell string, known []Value) (string, error) {
 		return text
 	})
 	return filled, failure
+}
+
+// refusePairs fails if one word of a marked script has two lists that go together. Outside a script that would be repeated for each pair.
+func refusePairs(marked string, values []Value) error {
+	for word := range strings.FieldsFuncSeq(marked, func(c rune) bool { return strings.ContainsRune(" \t\n;&|<>()\\", c) }) {
+		var lists []string
+		for _, found := range marker().FindAllStringSubmatch(word, -1) {
+			if i, err := strconv.Atoi(found[1]); err == nil && i < len(values) && values[i].Paired && len(values[i].Items) > 1 {
+				lists = append(lists, values[i].Name)
+			}
+		}
+		if lists = slices.Compact(lists); len(lists) > 1 {
+			return fmt.Errorf(`in a script %s and %s are whole lists, and are not paired: put a space between them, or pass the word after the script, as in sh -c '... "$@"' sh %[1]s,%[2]s`, lists[0], lists[1])
+		}
+	}
+	return nil
 }
 
 // plainOnly is for the places that have no quoting.
