@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -271,6 +272,8 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 			return g.Run(strings.Fields("submit --files-per-job 1 " + options + " {input}")...)
 		}
 		const resident = `echo >"$TESS_ASK"; read job rest <"$TESS_STEP"; echo $job`
+		// The number before it is that of whichever job ran the step.
+		numbered := regexp.MustCompile(`^[012]:`)
 		withheld := slices.Repeat([]string{api.Withheld}, 3)
 		for _, c := range []struct {
 			script, first, options string
@@ -286,7 +289,11 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 		} {
 			g.Write(g.Work, "toy/run", []byte(c.script))
 			g.Run("wait", submit(c.first+" --dataset shifts@1 "+c.options))
-			if got := printed(submit("--reuse --dataset shifts "+c.options), 3); !slices.Equal(got, c.want) {
+			got := printed(submit("--reuse --dataset shifts "+c.options), 3)
+			for i := range got {
+				got[i] = numbered.ReplaceAllString(got[i], "")
+			}
+			if !slices.Equal(got, c.want) {
 				t.Errorf("%s printed %q, want %q", c.script, got, c.want)
 			}
 		}

@@ -16,7 +16,7 @@ func TestSoftwareThatReadsItsJobsNumberIsToldIt(t *testing.T) {
 	g := gridtest.Start(t, gridtest.Small())
 	addNamed(g, "two", "a", "b")
 	dir := t.TempDir()
-	for script, want := range map[string]string{"echo $TESS_JOB": "1", `printenv TESS_"JOB"`: api.Withheld} {
+	for script, want := range map[string]string{"echo $TESS_JOB": "1", `printenv TESS_"JOB"`: "1:" + api.Withheld} {
 		g.Write(dir, "tell", []byte(script))
 		g.Run("software", "add", "tools", dir, "--at", "/opt/tools")
 		task := g.Run("submit", "--reuse", "--dataset", "two", "--software", "tools", "--wait", "--", "sh", "/opt/tools/tell", "{input}")

@@ -43,6 +43,9 @@ func TestASitesProgramIsToldItsJobsNumberWithReuse(t *testing.T) {
 	if got := run("starts", shell("cd "+site+"; sh direct")).files["stdout"]; got != "3\n" {
 		t.Errorf("a program that another starts printed %q", got)
 	}
+	if got := run("lenient", shell(`printf %d "$(printenv TESS_"JOB")"; true`)).files["stdout"]; got != "3" {
+		t.Errorf("a program that builds the name, and reads it as atoi does, got %q", got)
+	}
 	got := run("builds", shell(`printenv TESS_"JOB"`)).files["stdout"]
 	bugtest.Shows(t, got != "3\n", "2531: a program that builds the name is not told the number", got)
 }
