@@ -84,6 +84,7 @@ type Attempt struct {
 	stopped       bool                      // the program was, during this step, for long enough to time a read out
 	filled        float64                   // the share of a parcel that its finished steps' names take
 	freeUntil     atomic.Pointer[time.Time] // see startsAgain
+	rewrites      []string                  // the sent files that its program seems to change under their old dates
 	vacated       bool
 	sampled       bool // the program has got through a sample here; see nothingWorks
 	restartPoint  restartPoint

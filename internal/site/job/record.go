@@ -92,7 +92,7 @@ func (r record) check(failed bool) error {
 	r.disk.lookAgain(failed)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
-	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
+	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(r.a.rewrites...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
 		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.checkNumber(), r.leftRead(failed))
 }
 

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -102,4 +103,21 @@ func TestAWriteThroughAMapCountsAsAChange(t *testing.T) {
 	steps.Bundle, steps.Program.Slices, steps.Program.Outputs = b.GetBundle(), 3, []string{"born"}
 	steps.Program.Merge = []string{"sh", "-c", "sort -u {parts} | wc -l >{output}"}
 	m.run(steps).gives(map[string]string{"stdout": "222", "born": "1\n"})
+}
+
+func TestASentFileThatChangesUnderItsOldDateIsTheProgramsDoingOnlyIfItDoesSoAgain(t *testing.T) {
+	m := newMachine(t)
+	run := func(script string) outcome {
+		b, first := shell(pause+script), true
+		b.Bundle = m.bundle(map[string]string{"table": "right"})
+		return m.runDisturbed(b, Options{}, func(a *Attempt) {
+			name := a.box.Work() + "/table"
+			if was, err := os.Stat(name); err == nil && first && a.box.DatesEveryWrite() {
+				must(t, cmp.Or(os.WriteFile(name, []byte("wrong"), 0), os.Chtimes(name, was.ModTime(), was.ModTime())))
+			}
+			first = false
+		})
+	}
+	run(`chmod -x table; touch -r table "$TMPDIR/date"; grep right table`).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
+	run(`touch -r table "$TMPDIR/date"; printf other >table; touch -r "$TMPDIR/date" table; grep other table`).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
 }

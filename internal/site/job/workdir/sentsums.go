@@ -61,23 +61,39 @@ func (b *Box) NoteState(work Dir, name string, sums local.Sums) error {
 	return err
 }
 
+// A RewrittenError names files whose bytes have changed while their sizes and dates have not. A program may have done that
+// and set the dates back, or the disk beside a chmod. Only the program will do it again to fresh copies.
+type RewrittenError []string
+
+func (e RewrittenError) Error() string { return e[0] + " has changed, perhaps by a fault of the disk" }
+
 // CheckCopies fails if a file that was put in for a program has changed on the disk, and not by a program's doing.
-func (b *Box) CheckCopies() error {
+// rewrites lists those of earlier runs' RewrittenErrors.
+func (b *Box) CheckCopies(rewrites ...string) error {
 	if !b.DatesEveryWrite() {
 		return nil
 	}
+	var doubts RewrittenError
 	check := func(files Sent) error {
 		return b.eachChanged(files, func(work Dir, name string) error {
 			now, err := work.Lstat(name)
-			if err != nil || ctime(now) != ctime(files[name]) && b.maySetDates() {
-				return nil //nolint:nilerr // a program has written to it and set its date back, or has just removed it
+			if err != nil {
+				return nil //nolint:nilerr // a program has just removed it
 			} else if changed := ctime(files[name]); now.ModTime().UnixNano() == changed.Nano() {
 				return nil // a program may have written to it before the file system's clock went on
+			} else if ctime(now) != changed && b.maySetDates() {
+				if !slices.Contains(rewrites, name) {
+					doubts = append(doubts, name)
+				}
+				return nil
 			}
 			return local.Stamp{Path: name}.Damaged()
 		})
 	}
-	return cmp.Or(check(b.Sent), check(b.state))
+	if err := cmp.Or(check(b.Sent), check(b.state)); err != nil || doubts == nil {
+		return err
+	}
+	return doubts
 }
 
 // maySetDates reports false if the program is known to have set no date, so that a new ctime can only be of chmod, ln or the like.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.org/tess/internal/data/filetree"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
@@ -78,20 +77,21 @@ func TestOnlyAProgramThatSetsDatesExcusesACopyThatHasChanged(t *testing.T) {
 	if !box.DatesEveryWrite() || !box.Traces() {
 		t.Skip("needs a device and tracing")
 	}
-	run := func(script string) error {
+	run := func(script string, rewrites ...string) error {
 		box.NewProgram()
 		result, err := box.Run(t.Context(), sandbox.Command{Args: []string{"sh", "-ec", script}, Env: []string{"PATH=/usr/bin:/bin"}, Stdout: io.Discard, Stderr: io.Discard})
 		if err != nil || result.ExitCode != 0 {
 			t.Fatal(result, err)
 		}
-		return box.CheckCopies()
+		return box.CheckCopies(rewrites...)
 	}
-	must(t, run(`touch -r table date; printf other >table; touch -r date table`))
+	must(t, run(`touch -r table date; printf other >table; touch -r date table`, "table"))
 	must(t, box.PutSent(sent))
 	rot(t, box)
 	if err := run(`was=$(stat -c %z table); while [ "$(stat -c %z table)" = "$was" ]; do chmod +x table; done`); !errors.Is(err, local.ErrDamaged) {
 		t.Errorf("after chmod: %v", err)
 	}
-	err := run(`touch -r table other`)
-	bugtest.Shows(t, err == nil, "4261: a date that is set on another file excuses the damage", err)
+	if err := run(`touch -r table other`, "other"); !errors.As(err, new(RewrittenError)) {
+		t.Errorf("after a date was set on another file: %v", err)
+	}
 }
