@@ -20,6 +20,7 @@ done
 echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16 TMPDIR=/scratch' > tree/.singularity.d/env/90-environment.sh
 apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .
 tar -C tree --exclude .singularity.d -cf bare.tar .; tar -C tree -cf partial.tar .
+cp -a tree linked; mv linked/.singularity.d/env linked/etc/env; ln -s /etc/env linked/.singularity.d/env; tar -C linked -cf linked.tar .
 echo 'export FROM_IMAGE=$TESS_JOB MINE=lost OMP_NUM_THREADS=16' >folder/.singularity.d/env/setup.sh; tar -C folder -cf late.tar .; rm folder/.singularity.d/env/setup.sh`
 
 func TestImagesWithRealApptainer(t *testing.T) {
@@ -56,6 +57,13 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	told := shell("echo $FROM_IMAGE $MINE $TESS_JOB $TMPDIR")
 	told.Image, told.Program.Env = m.input("partial.tar", string(partial)), map[string]string{"MINE": "kept"}
 	m.run(told).gives(map[string]string{"stdout": "yes kept 3 /job/tmp\n"})
+	linked, err := os.ReadFile(dir + "/linked.tar")
+	must(t, err)
+	told.Image = m.input("linked.tar", string(linked))
+	m.run(told).gives(map[string]string{"stdout": "yes kept 3 /job/tmp\n"})
+	listed := shell("echo /job/in/*/*")
+	listed.Image = told.GetImage()
+	m.run(listed).gives(map[string]string{"stdout": "/job/in/*/*\n"})
 	late, err := os.ReadFile(dir + "/late.tar")
 	must(t, err)
 	told = shell(`echo $FROM_IMAGE "$MINE" $OMP_NUM_THREADS`)

@@ -30,7 +30,7 @@ func (l Launcher) completeScripts(box *workdir.Box, env []string) (dir string, _
 		return "", nil //nolint:nilerr // Apptainer says what is wrong with such an image
 	}
 	defer root.Close()
-	scripts, err := root.OpenRoot("." + scriptFolder + "/")
+	scripts, err := root.OpenRoot("." + inImage(root, scriptFolder) + "/")
 	if err != nil {
 		return "", unlessAbsent(err)
 	}
@@ -40,7 +40,7 @@ func (l Launcher) completeScripts(box *workdir.Box, env []string) (dir string, _
 	if err != nil || len(added) == 0 {
 		return "", err
 	}
-	dir = filepath.Join(box.Inputs(), "image-scripts")
+	dir = filepath.Join(box.Inputs(), ".image-scripts") // which /job/in/*/* does not match
 	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
 		return "", err
 	}
@@ -55,6 +55,25 @@ func (l Launcher) completeScripts(box *workdir.Box, env []string) (dir string, _
 		}
 	}
 	return dir, nil
+}
+
+// inImage follows a path's links as a program in the image would. os.Root refuses an absolute one.
+func inImage(root *os.Root, path string) string {
+	const mostLinks = 40 // as in Linux
+	at, left := "/", strings.Split(path, "/")
+	for links := 0; len(left) > 0; {
+		next := filepath.Join(at, left[0])
+		left = left[1:]
+		target, err := root.Readlink("." + next)
+		if err != nil || links == mostLinks {
+			at = next
+			continue
+		} else if filepath.IsAbs(target) {
+			at = "/"
+		}
+		links, left = links+1, append(strings.Split(target, "/"), left...)
+	}
+	return at
 }
 
 // missingScripts has a baseScript if there is none, and one that sets the variables again if others come after that.
