@@ -3,6 +3,7 @@ package pilot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -26,6 +27,7 @@ type health struct {
 
 	mu        sync.Mutex
 	diskHung  bool
+	stalled   atomic.Int64 // for how many nanoseconds in all a try of the disk has been overdue
 	noStores  bool
 	atStores  map[*storeCall]bool
 	onChanged func()
@@ -59,7 +61,7 @@ func (p *Pilot) watchHealth(ctx context.Context) error {
 	}
 	go func() {
 		defer probe.Close()
-		p.health.watchDisk(ctx, p.uplink.lease, func() { tryDisk(probe) })
+		p.health.watchDisk(ctx, p.uplink.lease, func() { p.health.timeTry(stallTick, func() { tryDisk(probe) }) })
 	}()
 	go p.health.watchStores(ctx, p.uplink.lease, p.storeAnswers)
 	return nil
@@ -80,6 +82,32 @@ func tryDisk(probe probeFile) {
 	_ = probe.Sync()
 	_ = unix.Fadvise(int(probe.Fd()), 0, 0, unix.FADV_DONTNEED)
 	_, _ = probe.ReadAt(data, 0)
+}
+
+const stallTick = 2 * time.Second
+
+// timeTry adds each whole tick that a try takes to h.stalled, as it passes.
+func (h *health) timeTry(tick time.Duration, try func()) {
+	answered := make(chan struct{})
+	go func() { try(); close(answered) }()
+	for {
+		select {
+		case <-answered:
+			return
+		case <-time.After(tick):
+			h.stalled.Add(int64(tick))
+		}
+	}
+}
+
+// excuseFromNow returns a function that blames the disk for an attempt's running out of time, if it has stood still for a tenth of that.
+func (h *health) excuseFromNow(limit time.Duration) func(*api.Report) {
+	before := h.stalled.Load()
+	return func(report *api.Report) {
+		if lost := time.Duration(h.stalled.Load() - before); report.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME && lost >= limit/10 {
+			explained(report, fmt.Errorf("%s, but the machine's disk stood still for at least %v of that", report.GetReason(), lost))
+		}
+	}
 }
 
 // watchDisk takes the disk for hung while a try has been out for a lease. It counts

@@ -38,6 +38,11 @@ func (p *Pilot) inspect() error {
 	if p.boxes, err = sandbox.New(boxes); err != nil {
 		return err
 	}
+	if !cfg.oneJob {
+		if err := p.checkStrangers(); err != nil {
+			return err
+		}
+	}
 	if total.MemoryBytes, total.DiskBytes, err = p.toLend(); err != nil {
 		return err
 	}

@@ -56,8 +56,10 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 			l.awaitStores(ctx, s.eviction.given, b.GetId())
 			s.setFetching(false)
 		}
+		excuse := l.health.excuseFromNow(api.Duration(b.GetNeeds().GetTimeS()))
 		report, result := s.attempt.Run(ctx)
 		vacate()
+		excuse(report)
 		s.eviction.explain(report)
 		if err := l.folder.lock.Check(); err != nil { // the program may have run while its files were cleared away
 			report, result = explained(report, err), nil

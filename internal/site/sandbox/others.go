@@ -88,3 +88,12 @@ func layouts(yield func(pid int, l layout) bool) {
 		}
 	}
 }
+
+// Exposes returns the mount through which programs could read one of this account's private folders, if they are isolated and could.
+func (h *Host) Exposes(path string) string {
+	if h.who.Demote || h.isolation != nil {
+		return ""
+	}
+	plan, _ := h.secrets.hide(slices.Clone(h.mounts)) // or no sandbox can be built
+	return showing(plan, path)
+}
