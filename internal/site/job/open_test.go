@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -13,17 +14,31 @@ import (
 )
 
 func TestAnInputThatIsBadOnlyWhileItIsRead(t *testing.T) {
-	r, texts := newRotting(t), []string{"wrong for once", "right as ever!"}
-	b := shell(pause+`read=$(cat $1); rm go; `+pause+`[ "$read" = "wrong for once" ]`, "{input}")
-	b.Inputs = []*api.Input{r.input("a", texts[1])}
-	o := r.runDisturbed(b, Options{}, func(a *Attempt) {
-		name := a.box.Inputs() + "/0/a"
-		was, err := os.Stat(name)
-		must(t, err)
-		must(t, cmp.Or(os.WriteFile(name, []byte(texts[0]), 0), os.Chtimes(name, was.ModTime(), was.ModTime())))
-		texts = texts[1:]
-	})
-	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "3219: the run is kept", o.Report)
+	if _, err := os.Stat("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+	r, padding := newRotting(t), strings.Repeat("x", 49145)
+	if err := r.runner.cfg.Sandboxes.Tracing(); err != nil {
+		t.Skip(err)
+	}
+	run := func(read, meanwhile string) outcome {
+		b := shell(pause+`python3 -c 'import mmap, os, sys; f = os.open(sys.argv[1], 0); os.lseek(f, 49150, 0); `+read+`' $1 || exit; rm go; `+pause+"true", "{input}")
+		texts := []string{meanwhile, "right as ever!"}
+		b.Inputs = []*api.Input{r.input("a", padding+texts[1])}
+		return r.runDisturbed(b, Options{}, func(a *Attempt) {
+			name := a.box.Inputs() + "/0/a"
+			was, err := os.Stat(name)
+			must(t, err)
+			must(t, cmp.Or(os.WriteFile(name, []byte(padding+texts[0]), 0), os.Chtimes(name, was.ModTime(), was.ModTime())))
+			texts = texts[1:]
+		})
+	}
+	for _, read := range []string{"os.read(f, 99)", "os.readv(f, [bytearray(1)])", "os.pread(f, 40000, 9150)", "os.sendfile(1, f, 49152, 9)", "os.sendfile(1, f, None, 9)"} {
+		run(read, "right as ever!").ends(api.Outcome_OUTCOME_SUCCEEDED, "")
+		run(read, "wrong for once").ends(machineAtFault, "has changed on this machine's disk")
+	}
+	o := run("mmap.mmap(f, 0, prot=mmap.PROT_READ)[:]", "wrong for once")
+	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "3219: the run of a program that maps it is kept", o.Report)
 }
 
 func TestAnUntracedRunWhoseChildIsKilled(t *testing.T) {

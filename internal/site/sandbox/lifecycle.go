@@ -51,6 +51,8 @@ type Sandbox struct {
 	killTicks  int
 	dirty      bool
 	expiry     *time.Timer
+
+	summed atomic.Bool // it has had an input whose reads are checked
 }
 
 // Work is the directory, on the host, in which programs start.
@@ -256,7 +258,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 
 // makeDirs creates the sandbox's own directories and adds them to plan.
 func (c *Sandbox) makeDirs(plan []mount) ([]mount, error) {
-	dirs := []string{c.dir, c.dir + "/root", c.Inputs()}
+	dirs := []string{c.dir, c.dir + "/root", c.Inputs(), c.sums()}
 	if c.tenant.Fuse {
 		dirs = append(dirs, c.Inputs()+"/"+FuseFolder)
 	}
@@ -268,7 +270,7 @@ func (c *Sandbox) makeDirs(plan []mount) ([]mount, error) {
 	if err := os.WriteFile(c.probeFile(), bytes.Repeat([]byte{1}, 4<<10), 0o600); err != nil {
 		return nil, err
 	}
-	own := []mount{{Source: c.Inputs(), Target: jobRoot + "/in"}}
+	own := []mount{{Source: c.Inputs(), Target: jobRoot + "/in"}, {Source: c.sums(), Target: jobRoot + sumsFolder}}
 	for name, target := range scratchMounts() {
 		dir := filepath.Join(c.dir, name)
 		if err := errors.Join(MkdirAll(dir), c.Give(dir)); err != nil {

@@ -41,7 +41,7 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 	var mu sync.Mutex
 	var ledger, site *os.File
 	stopWatch := func() {}
-	opts = &trace.Options{Shared: k.Root == "", Disk: d.Run.Disk, NoLoans: d.Run.NoLoans, Tell: func(e trace.Event, details string) {
+	opts = &trace.Options{Shared: k.Root == "", Disk: d.Run.Disk, NoLoans: d.Run.NoLoans, Sums: d.Run.Sums, Tell: func(e trace.Event, details string) {
 		raise(e, details)
 		if e == trace.Unseen {
 			mu.Lock()

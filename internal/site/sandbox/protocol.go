@@ -49,6 +49,7 @@ type launch struct {
 	Barred    fence.Barred // the same for every run
 	Traced    bool
 	NoLoans   bool
+	Sums      string   // as in trace.Options
 	Terminal  bool     // as in Command
 	Ledger    string   // the file to keep it in, if one is wanted
 	Site      []string // see siteLedger; if there are any, a third pipe is for that

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -101,6 +102,21 @@ func TestWhatOutdatesARebuiltFolder(t *testing.T) {
 		must(t, exec.Command("sh", "-ec", "cd "+site+"; "+script).Run())
 		if err := c.Outdated(0); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want+" was replaced") {
 			t.Errorf("%s: %v", script, err)
+		}
+	}
+}
+
+func TestNoProgramIsStartedThroughAFolderThatTheSupervisorHasOpen(t *testing.T) {
+	top := open(t)
+	put(t, top+"/site/n", "n")
+	must(t, exec.CommandContext(t.Context(), "install", "-m", "755", "/bin/sh", top+"/sh").Run())
+	c := rebuilding(t, newHost(t, Config{Mounts: []string{top + "/site"}}), top+"/site")
+	for fd := 3; fd < 16; fd++ {
+		shell(t, c, fmt.Sprintf(`printf '#!/proc/self/fd/%d/../sh\necho ran' >run; chmod +x run`, fd))
+		var out strings.Builder
+		_, err := c.Run(t.Context(), Command{Args: []string{"./run"}, Stdout: &out, Stderr: io.Discard})
+		if must(t, err); out.Len() > 0 {
+			t.Errorf("a program outside the mount ran through file %d", fd)
 		}
 	}
 }

@@ -109,6 +109,9 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
 			Barred: c.owner.guards.barred, Traced: traced, NoLoans: cmd.NoLoans, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
 		}
+		if c.summed.Load() {
+			run.Sums = c.Inside(c.sums())
+		}
 		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, given...)
 	}
 	closeAll(writing)

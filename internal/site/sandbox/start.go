@@ -37,6 +37,9 @@ func (k *supervisor) start(d delivery) (r *trace.Run, done func(), err error) {
 	if k.Root != "" {
 		p.Account = k.Who.account()
 	}
+	for _, folder := range k.rebuilt {
+		p.Private = append(p.Private, int(folder.Fd()))
+	}
 	if err := k.fenceIn(d.Run.Barred); err != nil {
 		return nil, nil, err
 	}

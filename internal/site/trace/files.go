@@ -33,8 +33,8 @@ func fileCalls() []call {
 		return unix.SYS_GETRANDOM, [6]uint64{address, size, first[2]}
 	}}
 	return []call{
-		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or((*tracer).read)},
-		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: uses(0)},
+		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or(verified(0, atPosition, (*tracer).read))},
+		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: verified(0, atPosition, uses(0))},
 		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, streamGoesOn(3)))},
 		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, streamGoesOn(2)))},
 		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: random.or(leftUnread(firstBuffer, always))},
@@ -44,9 +44,10 @@ func fileCalls() []call {
 		finished("sendto", sends(oneBuffer, 3), seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
 		{names: strings.Fields("sendto"), when: []seccomp.Test{seccomp.Is(5, restMark)}},
 		finished("sendmsg", sends(messageBuffers, 2), seccomp.Not(seccomp.Has(2, unix.MSG_DONTWAIT))),
-		{names: strings.Fields("pread64 preadv preadv2 fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
-		{names: strings.Fields("sendfile sendfile64"), leave: uses(0, 1)},
-		{names: strings.Fields("copy_file_range splice"), leave: uses(2, 0)},
+		{names: strings.Fields("pread64 preadv preadv2"), leave: verified(0, atOffset, uses(0))},
+		{names: strings.Fields("fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
+		{names: strings.Fields("sendfile sendfile64"), leave: verified(1, atPointer(2), uses(0, 1))},
+		{names: strings.Fields("copy_file_range splice"), leave: verified(0, atPointer(1), uses(2, 0))},
 		{names: strings.Fields("fallocate"), enter: (*tracer).withinDisk, leave: uses(0)},
 		{names: strings.Fields("close"), scope: scope{closes: true}, leave: uses(0)},
 		{names: strings.Fields("getdents getdents64"), leave: (*tracer).listed},

@@ -76,7 +76,7 @@ func (t *tracer) newProcess(id int) *process {
 // fieldOf returns a value from one of a process's files in /proc, or nothing.
 func fieldOf(id int, file, field string) string {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", id, file))
-	_, rest, _ := strings.Cut(string(text), "\n"+field+":\t")
+	_, rest, _ := strings.Cut("\n"+string(text), "\n"+field+":\t")
 	value, _, _ := strings.Cut(rest, "\n")
 	return value
 }

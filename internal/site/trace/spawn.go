@@ -92,6 +92,9 @@ func (p *Program) script(ours, theirs, dir int) (*script, error) {
 	s := &script{steps: make([]*step, 0, 2*lastSignal), giveUp: &step{call: unix.SYS_EXIT_GROUP, args: [4]uintptr{127}}}
 	zeros := address(s, new([4]uint64))                                  // a default action, or no signals
 	s.add(unix.SYS_DUP3, uintptr(theirs), uintptr(ours), unix.O_CLOEXEC) // which closes ours
+	for _, fd := range p.Private {
+		s.add(unix.SYS_DUP3, uintptr(theirs), uintptr(fd), unix.O_CLOEXEC)
+	}
 	stdout, stderr := p.Stdout, p.Stderr
 	if p.Terminal {
 		stdout, stderr = p.Stdin, p.Stdin

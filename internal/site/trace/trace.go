@@ -32,6 +32,8 @@ type Program struct {
 	Terminal bool
 	// Account, if not zero, is its user and group.
 	Account int
+	// Private lists files of the caller's that are closed before Path is looked up, which could lead through /proc/self/fd.
+	Private []int
 	// Limits are set as far as they can be, each for the resource that is its key.
 	Limits map[int]unix.Rlimit
 }
@@ -50,6 +52,8 @@ type Options struct {
 	Shared bool
 	// NoLoans keeps a debugger from a process that has crashed, which then stays traced.
 	NoLoans bool
+	// Sums, if set, is a folder with the sums of the files whose reads are to be checked.
+	Sums string
 	// Disk, if not zero, is what it may write. To be refused more room than that is no fault of the machine's.
 	Disk int64
 }

@@ -42,6 +42,7 @@ type fetched struct {
 	err    error
 	passed bool        // over, since its steps are to be reused
 	stamp  local.Stamp // of its link in the sandbox, once that is made
+	unsum  func()      // see CheckReads; nil until then
 }
 
 func openStaged(ctx context.Context, cfg Config) *staged {
@@ -168,7 +169,9 @@ func (in *staged) show(i int) error {
 	if s.err != nil || s.stamp.Path != "" {
 		return s.err
 	}
-	s.stamp, s.err = s.file.Stamp.Link(in.path(i))
+	if s.stamp, s.err = s.file.Stamp.Link(in.path(i)); s.err == nil {
+		s.unsum, s.err = in.box.CheckReads(s.stamp.Path, s.file.Blocks)
+	}
 	return s.err
 }
 
@@ -230,6 +233,9 @@ func (in *staged) awaitRange(ctx context.Context, from, to int) error {
 
 func (in *staged) release(i int) {
 	if s := &in.copies[i]; s.file != nil {
+		if s.unsum != nil {
+			s.unsum()
+		}
 		local.Items{s.file}.Release()
 		s.file = nil
 	}

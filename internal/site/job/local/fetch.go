@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
+	"example.org/tess/internal/site/trace"
 )
 
 // Input returns the machine's copy of an input, to release, and whether fill was used for it. No other owner gets that of one who is not nil.
@@ -37,13 +38,23 @@ func (s *Store) wishInput(file *api.File, owner any, fill filler) wish {
 			var arrived atomic.Int64
 			s.backlog.Add(it.Size)
 			defer func() { s.backlog.Add(arrived.Load() - it.Size) }()
-			return it.fetchFile(ctx, it.top, func(ctx context.Context, w io.Writer, offset, length int64) error {
+			err := it.fetchFile(ctx, it.top, func(ctx context.Context, w io.Writer, offset, length int64) error {
 				return fill(ctx, WriterFunc(func(p []byte) (int, error) {
 					arrived.Add(int64(len(p)))
 					s.backlog.Add(-int64(len(p)))
 					return w.Write(p)
 				}), offset, length)
 			})
+			if err != nil {
+				return err
+			}
+			r, err := it.Stamp.Open()
+			if err != nil {
+				return err
+			}
+			defer r.Close()
+			it.Blocks, err = trace.SumBlocks(r)
+			return err
 		},
 	}
 }

@@ -49,10 +49,11 @@ type shelf struct {
 
 // An Item is a file or a folder of the store's. All but its holders' count is fixed once it has been fetched.
 type Item struct {
-	Path  string
-	Size  int64
-	Tree  *filetree.Tree // nil for what came as one file
-	Stamp Stamp          // of a file as fetched
+	Path   string
+	Size   int64
+	Tree   *filetree.Tree // nil for what came as one file
+	Stamp  Stamp          // of a file as fetched
+	Blocks []byte         // an input's trace.SumBlocks
 
 	home   *Store
 	shelf  *shelf
