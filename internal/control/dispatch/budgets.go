@@ -53,8 +53,8 @@ func (p purse) left(cycle float64) schedule.Budget {
 	return schedule.Budget{Cores: max(balance.Cores, 0), PerHour: max(balance.PerHour-guessed, 0)}
 }
 
-// balance is what nobody holds or has been granted. Pilots that no factory speaks for count too, at their site's highest price.
-// If that is unknown, their cost is guessed from the highest price on offer, and given apart.
+// balance is what nobody holds or has been granted. Pilots that no factory speaks for count too, at the prices that they carry.
+// Some carry none. So guessed is what more they would cost at their site's highest price, or else at the highest on offer.
 func (p purse) balance() (left schedule.Budget, guessed float64) {
 	left = schedule.Budget{Cores: math.Inf(1), PerHour: math.Inf(1)}
 	if p.MaxCores != nil {
@@ -65,29 +65,39 @@ func (p purse) balance() (left schedule.Budget, guessed float64) {
 	}
 	var unpriced, dearest float64
 	for _, name := range p.GetSites() {
-		s, spoken := p.get(name), 0.0
+		s, spoken, paid := p.get(name), 0.0, 0.0
 		for _, f := range slices.AppendSeq(slices.Collect(maps.Values(s.factories)), maps.Values(s.silent)) {
 			spoken += float64(f.holding.GetCores()) + float64(f.granted*f.bid.Cores)
-			left.PerHour -= f.holding.GetPerHour() + float64(f.granted)*f.bid.PerHour
+			paid += f.holding.GetPerHour() + float64(f.granted)*f.bid.PerHour
 			dearest = max(dearest, f.price())
 		}
-		strays := max(float64(s.tally.cores)-spoken, 0)
+		strays, carried := max(float64(s.tally.cores)-spoken, 0), max(s.tally.perHour-paid, 0)
 		if s.price == 0 {
 			unpriced += strays
 		}
-		left.Cores, left.PerHour = left.Cores-spoken-strays, left.PerHour-strays*s.price
+		guessed += max(strays*s.price-carried, 0)
+		left.Cores, left.PerHour = left.Cores-spoken-strays, left.PerHour-paid-carried
 	}
-	return left, unpriced * dearest
+	return left, guessed + unpriced*dearest
+}
+
+// price is what a pilot costs an hour, if a factory has started it.
+func (p *pilot) price() (perHour float64, known bool) {
+	m := p.request.GetMachine()
+	if m == nil || m.PerHour == nil || !priced(&api.Holding{PerHour: m.GetPerHour()}) {
+		return 0, false
+	}
+	return m.GetPerHour(), true
 }
 
 // overdraws notes the price of a pilot that is not yet counted, and reports whether it must leave to keep its site's budget.
 // That is so if the budget was lowered, or its factory's stake went to others, while it waited. One that has work is never sent away.
 func (ss *sites) overdraws(p *pilot) bool {
-	m, s := p.request.GetMachine(), p.site
-	if m == nil || m.PerHour == nil || p.tally.pilots > 0 || !priced(&api.Holding{PerHour: m.GetPerHour()}) {
+	perHour, known := p.price()
+	if !known || p.tally.pilots > 0 {
 		return false
 	}
-	cores, perHour := float64(m.GetTotal().GetCores()), m.GetPerHour()
+	s, cores := p.site, float64(p.request.GetMachine().GetTotal().GetCores())
 	for _, factory := range slices.AppendSeq(slices.Collect(maps.Keys(s.factories)), maps.Keys(s.silent)) {
 		if madeBy(factory, p.name) { // whose stake has counted it
 			cores, perHour = 0, 0
@@ -99,7 +109,7 @@ func (ss *sites) overdraws(p *pilot) bool {
 		return false
 	}
 	left, _ := shared.balance()
-	return cores > left.Cores || perHour > left.PerHour+1e-9
+	return cores > left.Cores || perHour > left.PerHour+1e-6
 }
 
 // grant gives f, which has just made an offer, its part of what is left. The other factories' parts are kept for their next offers.

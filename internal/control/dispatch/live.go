@@ -91,13 +91,17 @@ func (r *reconciler) live() *api.GridState {
 }
 
 // A tally counts pilots and their cores. Sites keep a running one, so that a look at the grid scans nothing.
-type tally struct{ pilots, busy, unisolated, cores, computing, stalled uint32 }
+type tally struct {
+	pilots, busy, unisolated, cores, computing, stalled uint32
+	perHour                                             float64 // as they say themselves
+}
 
 // recount brings p's part of its site's tally up to date.
 func (r *reconciler) recount(p *pilot) {
 	var now tally
 	if !p.expired && p.request != nil && (p.enrolled || !r.health.Fit(&p.health) || len(p.attempts) > 0 || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
+		now.perHour, _ = p.price()
 		if p.request.GetMachine().GetUnisolated() {
 			now.unisolated = 1
 		}
@@ -115,6 +119,7 @@ func (r *reconciler) recount(p *pilot) {
 	sum, was := &p.site.tally, p.tally
 	sum.pilots, sum.cores = sum.pilots+now.pilots-was.pilots, sum.cores+now.cores-was.cores
 	sum.computing, sum.stalled = sum.computing+now.computing-was.computing, sum.stalled+now.stalled-was.stalled
+	sum.perHour += now.perHour - was.perHour
 	sum.unisolated, p.tally = sum.unisolated+now.unisolated-was.unisolated, now
 	if now.busy != was.busy {
 		if p.site.busy[p.region] += now.busy - was.busy; p.site.busy[p.region] == 0 {

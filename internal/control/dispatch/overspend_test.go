@@ -42,12 +42,30 @@ func TestAPilotThatOutlivesItsFactorysStakeJoinsOnlyWithinTheBudget(t *testing.T
 func TestANewLeaderPricesThePilotsOfAStoppedFactory(t *testing.T) {
 	shared := budgeted(&api.Budget{Sites: []string{"dear"}, PerHour: new(20.0)})
 	for range 2 {
-		if shared.overdraws(shared.arrival("dear", new(9.0))) {
+		if !shared.admit(shared.arrival("dear", new(9.0))) {
 			t.Fatal("a pilot within the budget must leave")
 		}
-		shared.get("dear").tally.cores++
 	}
 	if left := shared.left(0); left.PerHour != 2 {
 		t.Errorf("%v is left", left)
 	}
+}
+
+func TestANewLeaderKeepsPilotsOfTwoPricesThatAreWithinTheBudget(t *testing.T) {
+	shared := budgeted(&api.Budget{Sites: []string{"s"}, PerHour: new(20.0)})
+	for i, price := range []float64{10, 1, 1, 1, 1, 7} {
+		if leaves := !shared.admit(shared.arrival("s", &price)); leaves != (i == 5) {
+			t.Errorf("pilot %d leaves: %v", i, leaves)
+		}
+	}
+}
+
+// admit counts a pilot as the leader does, unless it must leave.
+func (p purse) admit(arrival *pilot) bool {
+	if p.overdraws(arrival) {
+		return false
+	}
+	arrival.enrolled = true
+	new(reconciler).recount(arrival)
+	return true
 }
