@@ -86,7 +86,7 @@ type settingsEntry struct {
 	MaxOutput         units.Size     `yaml:"max_output,omitempty"`           // the most output that one job may have (default 100GB)
 	MaxLog            units.Size     `yaml:"max_log,omitempty"`              // how much is kept of a job's stdout, and of its stderr (default 10MB)
 	Copies            uint32         `yaml:"copies,omitempty"`               // how many copies the stores keep of each output and upload, up to 5 (default 2)
-	KeepOutputs       units.Duration `yaml:"keep_outputs,omitempty"`         // how long new tasks that give no `--keep` are kept after they end (default for ever)
+	KeepOutputs       gridKeepTime   `yaml:"keep_outputs,omitempty"`         // how long new tasks that give no `--keep` are kept after they end (default for ever)
 }
 
 type providerEntry struct {
@@ -147,7 +147,7 @@ func (f *gridFile) layout() *api.Layout {
 	l := &api.Layout{Settings: &api.Settings{
 		LeaseS: s.Lease.Std().Seconds(), Policy: s.Policy, HalfLifeS: s.HalfLife.Std().Seconds(), MaxWaitS: s.MaxWait.Std().Seconds(),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
-		KeepOutputsS:     s.KeepOutputs.Std().Seconds(),
+		KeepOutputsS:     float64(s.KeepOutputs.Seconds),
 		OutputQuotaBytes: int64(s.OutputQuota), MaxOutputBytes: int64(s.MaxOutput), MaxLogBytes: int64(s.MaxLog), Copies: s.Copies,
 	}}
 	for _, r := range f.Regions {
@@ -189,7 +189,7 @@ func newGridFile(l *api.Layout) *gridFile {
 	f := &gridFile{Version: gridFileVersion, Settings: settingsEntry{
 		Lease: duration(s.LeaseS), Policy: s.Policy, HalfLife: duration(s.HalfLifeS), MaxWait: duration(s.MaxWaitS),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
-		KeepOutputs: duration(s.KeepOutputsS),
+		KeepOutputs: gridKeepTime{keepTime(s.KeepOutputsS)},
 		OutputQuota: units.Size(s.OutputQuotaBytes), MaxOutput: units.Size(s.MaxOutputBytes), MaxLog: units.Size(s.MaxLogBytes), Copies: s.Copies,
 	}}
 	for _, r := range l.Regions {

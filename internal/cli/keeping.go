@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -44,13 +45,19 @@ func (k *keepTime) String() string {
 	if *k < 0 {
 		return "forever"
 	}
-	return units.Duration(api.Duration(float64(*k))).String()
+	return monthsOrMinutes.ReplaceAllString(units.Duration(api.Duration(float64(*k))).String(), "${0}in")
 }
+
+// Outputs are far more often kept for six months than for six minutes, and their removal cannot be undone.
+var monthsOrMinutes = regexp.MustCompile(`^\s*[0-5]?\d(\.\d*)?[\s\p{Zs}]*m\s*$`)
 
 func (k *keepTime) Set(text string) error {
 	if strings.EqualFold(strings.TrimSpace(text), "forever") {
 		*k = -1
 		return nil
+	}
+	if monthsOrMinutes.MatchString(text) {
+		return fmt.Errorf("%q %w", text, units.ErrMonthsOrMinutes)
 	}
 	var d units.Duration
 	if err := d.Set(text); errors.Is(err, units.ErrMonthsOrMinutes) {
@@ -67,6 +74,20 @@ func (k *keepTime) UnmarshalYAML(node *yaml.Node) error {
 		return fmt.Errorf("line %d: %w", node.Line, err)
 	}
 	return nil
+}
+
+// gridKeepTime is the grid's keepTime, which is 0 for ever.
+type gridKeepTime struct{ Seconds keepTime }
+
+func (g gridKeepTime) MarshalYAML() (any, error) { return g.Seconds.String(), nil }
+
+func (g *gridKeepTime) UnmarshalYAML(node *yaml.Node) error {
+	if d, err := units.ParseDuration(node.Value); err == nil && d == 0 {
+		return nil
+	}
+	err := g.Seconds.UnmarshalYAML(node)
+	g.Seconds = max(g.Seconds, 0)
+	return err
 }
 
 func noteKeeping(cmd *cobra.Command, task *api.SubmitResponse) {
