@@ -41,7 +41,7 @@ type Live interface {
 type Service struct {
 	Config
 	origins  *http.Client
-	disputed sync.Map // by auditedCopy: the path of one that this leader has found unlike the copy that was read
+	disputed sync.Map // by auditedCopy: each catalog.Dispute that this leader has found
 
 	withdrawing sync.Map // by user: a *rate.Limiter
 
