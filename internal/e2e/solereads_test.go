@@ -43,6 +43,11 @@ func TestASoleMatchmakerThatHasRestartedCanRemoveTwoLostStores(t *testing.T) {
 		g.Kill(name)
 	}
 	join(sole, stores[3], stores[4])
-	_, said, _ := g.Try("admin", "node", "remove", stores[1])
+	var said string
+	g.Eventually("the leader has asked the new stores", func() bool {
+		var code int
+		_, said, code = g.Try("admin", "node", "remove", stores[1])
+		return code == 0 || strings.Contains(said, "still counting")
+	})
 	bugtest.Shows(t, strings.Contains(said, "still counting"), "4701: the new stores wait for the leader, and that for the removal", said)
 }
