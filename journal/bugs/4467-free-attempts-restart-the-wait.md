@@ -6,8 +6,9 @@
 
 **Cause.** By reading, the queue counts a job's wait from its last attempt, even one that was the machine's fault and never started the program.
 
-**Fix.** Open, and not attempted. The wait could be kept across such attempts, behind the release's gate.
+**Fix.** The leader fails a job once its attempts have all ended that way on one machine for `max_wait`, and gives the machine's fault as the reason. No logged command changes.
+Keeping the queue's timer running would not do: the job is bound again at once, so a sweep seldom finds it waiting.
 
-**Test.** `TestAJobWhoseOnlyMachineNeverStartsIt`, expected to fail.
+**Test.** `retry.TestAJobWhoseOnlyMachineNeverStartsItFailsAtMaxWait`. It replaces an expected failure that drove the queue without a leader.
 
-**Cost.** None.
+**Cost.** The wait counts from the end of the first such attempt, which may itself have lasted `max_wait`.

@@ -31,10 +31,10 @@ func Recast(r *api.Report, c api.Cause, reason string) *api.Report {
 	return r
 }
 
-// Doubtful reports whether Judge may change a report, so that the past need not be read for any other.
+// Doubtful reports whether Judge or Outwaited may change a report, so that the past need not be read for any other.
 func Doubtful(r *api.Report) bool {
 	c := CauseOf(r)
-	return c == api.Cause_CAUSE_UNEXPLAINED || c == api.Cause_CAUSE_OUT_OF_TIME || c == api.Cause_CAUSE_PROGRAM
+	return c == api.Cause_CAUSE_UNEXPLAINED || c == api.Cause_CAUSE_OUT_OF_TIME || c == api.Cause_CAUSE_PROGRAM || ranNothing(r)
 }
 
 // Judge returns the report to log for a live attempt: its pilot's, unless the past puts the blame elsewhere.
@@ -52,6 +52,32 @@ func (p *Past) Judge(r *api.Report) *api.Report {
 		}
 	}
 	return r
+}
+
+// Outwaited returns the report that fails a job which has got nowhere for maxWait seconds, or else r. Each attempt starts the queue's
+// own timer again, even on a machine so broken that it runs nothing. The job goes back to one only if there is no other.
+func (p *Past) Outwaited(r *api.Report, maxWait float64) *api.Report {
+	here := p.attempt(r.GetId())
+	if here == nil || maxWait <= 0 || !ranNothing(r) {
+		return r
+	}
+	for _, a := range slices.Backward(p.Own) {
+		switch {
+		case a.GetId().Key() == here.GetId().Key():
+		case !ranNothing(a) || a.GetSite() != here.GetSite() || a.GetHost() != here.GetHost():
+			return r
+		case float64(here.GetStartedMs()-a.GetEndedMs())/1000+r.GetUsage().GetWallS() >= maxWait:
+			return Recast(r, api.Cause_CAUSE_INPUT_UNAVAILABLE, fmt.Sprintf("%.900s; no other machine has taken the job within max_wait", r.GetReason()))
+		}
+	}
+	return r
+}
+
+// ranNothing reports whether its machine ended an attempt that had saved nothing, and whose program was idle or never began.
+func ranNothing(e Ending) bool {
+	const idle = 20 // as for a pilot that watches its mounts
+	u := e.GetUsage()
+	return CauseOf(e) == api.Cause_CAUSE_MACHINE && u.GetSaves() == 0 && u.GetCpuS() <= u.GetWallS()/idle
 }
 
 func (p *Past) failedAtSite(here *api.Attempt) bool {
