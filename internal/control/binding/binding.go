@@ -64,6 +64,12 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 		return nil, err
 	}
 	binding.Id, binding.Tries, binding.MaySkip = id, piece.Tries, job.MaySkip()
+	for _, run := range piece.Earlier { // a merge may have been given less disk than it asks for
+		disk := run.GetResources().GetDiskBytes()
+		if piece.Merges() && run.GetAttempt().GetId().Key() == id.Key() && disk < binding.GetNeeds().GetResources().GetDiskBytes() {
+			binding.Needs = queue.Override(binding.GetNeeds(), &api.Needs{Resources: &api.Resources{DiskBytes: disk}})
+		}
+	}
 	if binding.Reuse, err = b.reuse(piece); err != nil {
 		return nil, err
 	}
@@ -237,6 +243,9 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 		r.RanOn = run.Untold() && racer == nil && len(resumes) > 0 && (outrun || !named[a.GetRegion()])
 		if r.GetRanOn() && !outrun && !slices.ContainsFunc(earlier, func(run *queue.Run) bool { return run.Racer() && run.GetAttempt().GetId().Key() == id.Key() }) {
 			r.DoubtS = (api.MostSlower - 1) * laterS
+		}
+		if r.GetRanOn() || outrun && racer == nil || run.Handout() || len(resumes) == 0 { // the later attempts could not see these saves
+			r.SavedS = max(r.GetSavedS(), run.MostSavedS()-r.GetDoubtS())
 		}
 		outrun, laterS = outrun || a.GetCause() == api.Cause_CAUSE_OUTRUN, laterS+a.GetUsage().GetWallS()-a.GetUsage().GetStalledS()
 		if run.Racer() {

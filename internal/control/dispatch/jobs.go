@@ -46,6 +46,7 @@ type attempt struct {
 	phase       api.Held_Phase
 	usage       *api.Usage
 	loadsSave   bool
+	loaded      bool                            // it has been heard to begin that and to end
 	ledBy       *api.Usage                      // of an attempt that is over, until the two have been compared
 	whenRaced   *api.Usage                      // nil under a new leader
 	keptUntil   float64                         // its wall time when it was last heard to have its saves kept

@@ -54,6 +54,7 @@ func (r *reconciler) hearLoading(a *attempt, loads bool) {
 	if a.loadsSave = loads; !ended {
 		return
 	}
+	a.loaded = true
 	if j := r.job(a.id.JobID); j != nil {
 		for _, run := range slices.Backward(j.Piece(a.id.Piece, allSteps).Earlier) {
 			if told := run.GetAttempt(); told.GetUsage().GetSaves() > 0 {
@@ -97,7 +98,7 @@ func (r *reconciler) sweepHidden() {
 func (r *reconciler) judgeLead(a *attempt) {
 	own, other := a.usage, a.ledBy
 	worked := own.GetWallS() - own.GetStalledS()
-	if other == nil || a.loadsSave || own.GetSavedS() == 0 && worked < r.lease()/4 {
+	if other == nil || a.loadsSave || !a.loaded && own.GetSavedS() == 0 && worked < r.lease()/4 {
 		return
 	}
 	a.ledBy = nil

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestAnAttemptGivesWayToTheOneThatItReplacedIfThatRanOnFarAhead(t *testing.T) {
@@ -71,6 +70,20 @@ func TestTheNextAttemptIsToldOfTheSaveThatTheLastWasStoppedFor(t *testing.T) {
 	}
 	req.Held = []*api.Held{{Id: bound(2).GetId(), Usage: &api.Usage{SavedS: 2}}}
 	first.Usage = &api.Usage{Saves: 24, SavedS: 7200}
-	resume := bound(3).GetResume()
-	bugtest.Shows(t, resume[len(resume)-1].GetSavedS() < 7200, "4301: it does not know of that save, so it does not wait for slow caches", resume)
+	if resume := bound(3).GetResume(); resume[len(resume)-1].GetSavedS() < 7200 {
+		t.Errorf("it does not know of that save, so it does not wait for slow caches: %v", resume)
+	}
+}
+
+func TestAnAttemptThatFoundNoSaveIsStoppedWhileItWaitsForItsInputs(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 600})
+	g.submit(1)
+	p := g.pilot("p")
+	first := &api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_RECLAIMED}
+	req := &api.SyncRequest{Reports: []*api.Report{first}}
+	second := p.until("it is bound again", req, func(r *api.SyncResponse) bool { return len(r.GetBindings()) > 0 }).GetBindings()[0]
+	req.Held = []*api.Held{{Id: second.GetId(), LoadsSave: true, Usage: &api.Usage{WallS: 60, StalledS: 60}}}
+	p.until("it is heard to load", req, func(r *api.SyncResponse) bool { return len(r.GetBindings()) == 0 && len(r.GetSettled()) > 0 })
+	req.Held[0].LoadsSave, first.Usage = false, &api.Usage{Saves: 24, SavedS: 7200}
+	p.until("it is stopped", req, func(r *api.SyncResponse) bool { return len(r.GetStop()) > 0 })
 }

@@ -40,7 +40,7 @@ func (w *world) commands(t *rapid.T) map[protoreflect.Name]func() proto.Message 
 		}
 		if len(w.attempts) > 0 {
 			id = rapid.SampledFrom(w.attempts).Draw(t, "attempt")
-			ops = append(ops, &Op{Stay: &Stay{Id: id, Incarnation: 1, WallS: 9}}, &Op{Trim: &Trim{Id: id, EndStep: 1, Steps: 2}})
+			ops = append(ops, &Op{Stay: &Stay{Id: id, Incarnation: 1, WallS: 9, SavedS: 5, Tells: rapid.Bool().Draw(t, "tells")}}, &Op{Trim: &Trim{Id: id, EndStep: 1, Steps: 2}})
 		}
 		return &Batch{Ops: []*Op{rapid.SampledFrom(ops).Draw(t, "op")}, KeepUntold: true}
 	}

@@ -28,7 +28,7 @@ func (q *Queue) Needed() uint32 {
 
 // past07 reports whether release 0.7 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past07() bool {
-	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetUnheard() || op.GetAdopt().GetBegun() }) ||
+	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetUnheard() || op.GetStay().GetTells() || op.GetAdopt().GetBegun() }) ||
 		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return a.GetRemoved() > 0 || a.GetFound() > 0 || a.GetUrl() != "" }) ||
 		c.GetSubmit().GetInfo().GetCountsRanges() || c.GetSubmit().GetInfo().GetTakesRangeSeeds() ||
 		c.GetControl().GetWary() || c.GetSubmit().GetInfo().GetSparse() ||

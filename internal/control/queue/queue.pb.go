@@ -1673,6 +1673,7 @@ type Stay struct {
 	WallS         float64                `protobuf:"fixed64,3,opt,name=wall_s,json=wallS,proto3" json:"wall_s,omitempty"`    // for how long it ran; 0 if it still does
 	SavedS        float64                `protobuf:"fixed64,4,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // how much of its job was saved by then
 	CpuS          float64                `protobuf:"fixed64,5,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`       // that it had used when it was stopped with no report; the leader says so once
+	Tells         bool                   `protobuf:"varint,6,opt,name=tells,proto3" json:"tells,omitempty"`                  // saved_s is to be kept for the job's later attempts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1742,6 +1743,13 @@ func (x *Stay) GetCpuS() float64 {
 	return 0
 }
 
+func (x *Stay) GetTells() bool {
+	if x != nil {
+		return x.Tells
+	}
+	return false
+}
+
 // Lent adds to the time that a site's pilots have offered, busy or not.
 type Lent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,6 +1811,7 @@ type Run struct {
 	Resources     *api.Resources         `protobuf:"bytes,3,opt,name=resources,proto3" json:"resources,omitempty"`           // what it takes of the pilot
 	Retained      bool                   `protobuf:"varint,5,opt,name=retained,proto3" json:"retained,omitempty"`            // was live in a restored backup, so may have committed since: its object is never tombstoned
 	SavedS        float64                `protobuf:"fixed64,6,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // of a stopped attempt, as a Stay gave it; the books have it
+	ToldS         float64                `protobuf:"fixed64,7,opt,name=told_s,json=toldS,proto3" json:"told_s,omitempty"`    // the most of its job that its pilot has said was saved, after the attempt had been ended here
 	Token         string                 `protobuf:"bytes,310,opt,name=token,proto3" json:"token,omitempty"`                 // the id of the site's token that its pilot came with
 	Personal      bool                   `protobuf:"varint,311,opt,name=personal,proto3" json:"personal,omitempty"`          // that token serves only this user
 	unknownFields protoimpl.UnknownFields
@@ -1870,6 +1879,13 @@ func (x *Run) GetRetained() bool {
 func (x *Run) GetSavedS() float64 {
 	if x != nil {
 		return x.SavedS
+	}
+	return 0
+}
+
+func (x *Run) GetToldS() float64 {
+	if x != nil {
+		return x.ToldS
 	}
 	return 0
 }
@@ -5513,22 +5529,24 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04Fail\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x91\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa7\x01\n" +
 	"\x04Stay\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x06wall_s\x18\x03 \x01(\x01R\x05wallS\x12\x17\n" +
 	"\asaved_s\x18\x04 \x01(\x01R\x06savedS\x12\x13\n" +
-	"\x05cpu_s\x18\x05 \x01(\x01R\x04cpuS\"1\n" +
+	"\x05cpu_s\x18\x05 \x01(\x01R\x04cpuS\x12\x14\n" +
+	"\x05tells\x18\x06 \x01(\bR\x05tells\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
-	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xf4\x01\n" +
+	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\x8b\x02\n" +
 	"\x03Run\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.tess.v1.AttemptR\aattempt\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
 	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x1a\n" +
 	"\bretained\x18\x05 \x01(\bR\bretained\x12\x17\n" +
 	"\asaved_s\x18\x06 \x01(\x01R\x06savedS\x12\x15\n" +
+	"\x06told_s\x18\a \x01(\x01R\x05toldS\x12\x15\n" +
 	"\x05token\x18\xb6\x02 \x01(\tR\x05token\x12\x1b\n" +
 	"\bpersonal\x18\xb7\x02 \x01(\bR\bpersonalJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
 	"\x06Submit\x12'\n" +

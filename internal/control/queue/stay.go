@@ -29,6 +29,11 @@ func (s *step) stay(c *Stay) {
 	if at != absent {
 		s.creditSaved(t, h, i, c.GetSavedS())
 	}
+	if run := h.GetRuns()[i]; c.GetTells() && at != absent && !at.ended() && !run.Live() && c.GetSavedS() > run.MostSavedS() {
+		h.Runs[i] = proto.CloneOf(run) // the feed has shared the old one
+		h.Runs[i].ToldS = c.GetSavedS()
+		s.Put(jobsKey(t.ID).U32(id.GetJob()), h)
+	}
 	a, end := proto.CloneOf(h.GetRuns()[i].GetAttempt()), s.now
 	if cpu := h.GetRuns()[i].credible(c.GetCpuS()); cpu > 0 && a.GetUsage() == nil && s.Get(infoKey(id.GetTask()), info) {
 		payer := &task{Task: &Task{}, owner: s.user(info.GetUser())} // its own has left memory if it was cancelled
@@ -46,6 +51,9 @@ func (s *step) stay(c *Stay) {
 		s.fileVisit(a, v)
 	}
 }
+
+// MostSavedS is the most run time that the attempt is known to have saved, before its end or since.
+func (r *Run) MostSavedS() float64 { return max(r.GetToldS(), r.GetAttempt().GetUsage().GetSavedS()) }
 
 // creditSaved moves what a stopped attempt had saved from lost to useful time, once. The stop came before its pilot's word.
 func (s *step) creditSaved(t *task, h *History, i int, saved float64) {

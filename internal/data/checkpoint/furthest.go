@@ -175,7 +175,7 @@ func furthest(lines []*line) (best *line) {
 }
 
 // measure finds how far the other lines' saves have got. Since the job has one to go on from already, servers that are away
-// are waited for only if they are known to hide more, and then for a lease at most.
+// are waited for only if they are known to hide more, and then for WaitLeases at most.
 func (c *Client) measure(ctx context.Context, capability string, others []*line, of *line, have *Loaded) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -184,7 +184,7 @@ func (c *Client) measure(ctx context.Context, capability string, others []*line,
 			continue
 		}
 		asking.Go(func() {
-			wait := min(api.Duration(l.told()-of.told()), c.directory().Lease())
+			wait := min(api.Duration(l.told()-of.told()), WaitLeases*c.directory().Lease())
 			l.extent, l.found = c.newLoader(capability, l).measure(ctx, wait)
 		})
 	}
@@ -200,9 +200,10 @@ func (l *line) told() (s float64) {
 
 func (l *loader) measure(ctx context.Context, wait time.Duration) (_ Extent, found bool) {
 	for round := 1; ; round++ {
-		s := l.survey(ctx, l.patience())
+		patience := max(l.patience(), min(time.Since(l.began), wait)/2) // as in search
+		s := l.survey(ctx, patience)
 		for _, o := range s.offers {
-			if m, err := l.manifest(ctx, o); err == nil {
+			if m, err := l.manifest(ctx, o, patience); err == nil {
 				return ExtentOf(m), true
 			}
 		}
@@ -212,8 +213,8 @@ func (l *loader) measure(ctx context.Context, wait time.Duration) (_ Extent, fou
 	}
 }
 
-func (l *loader) manifest(ctx context.Context, o offer) (*parcel.Manifest, error) {
-	body, err := o.via.Call(ctx, liveness.Request{Method: http.MethodGet, Address: o.address, Path: o.path(l.id), Token: l.capability}, l.patience())
+func (l *loader) manifest(ctx context.Context, o offer, patience time.Duration) (*parcel.Manifest, error) {
+	body, err := o.via.Call(ctx, liveness.Request{Method: http.MethodGet, Address: o.address, Path: o.path(l.id), Token: l.capability}, patience)
 	if err != nil {
 		return nil, err
 	}
