@@ -6,7 +6,9 @@
 
 **Cause.** The fix of [1588](1588-merge-has-less-room.md) gives the last try twice its parts beside its doubled disk, as 0.5.0 did.
 
-**Open.** What a merge needs is unknown until it ends. Without that room, the merge of 1588 fails; with it at the second try, one that needs 18 MB waits beside a pilot of 30 MB.
-A fix must let the last try take the largest pilot that there is, which needs a size that is chosen at the bind. That was not built.
+**Fix.** What a merge needs is unknown until it ends. Without that room, the merge of 1588 fails; with it at the second try, one that needs 18 MB waits beside a pilot of 30 MB.
+So a merge that has run out of disk, and has fitted no machine for a lease, gets all that the largest has, if that is a quarter more than it last had.
 
-**Test.** `known-issues/1988-merge-waits-though-it-would-fit.py`.
+**Test.** `TestAJobThatMayDoWithLessDiskGetsAllOfTheLargestMachines`.
+
+**Cost.** It may use its last try there, where it would have waited for a larger pilot of which tess knew nothing.

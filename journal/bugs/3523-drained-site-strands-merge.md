@@ -8,6 +8,8 @@
 
 **Fix.** While pieces of a job wait, and every site that it may use is being drained, those sites' pilots take such pieces and nothing else.
 
-**Test.** `TestADrainedSiteFinishesOnlyTheJobsThatItHasBegun`.
+The same goes for a job that has run there, and whose pieces fit no other machine by their size or tags.
 
-**Cost.** A drain lasts until those jobs have committed. A job that fits only that site for another reason, such as its memory, still waits for the site to be resumed.
+**Test.** `TestADrainedSiteFinishesOnlyTheJobsThatItHasBegun`, `TestADrainedSiteFinishesAJobThatOnlyItsMachinesFit`.
+
+**Cost.** A drain lasts until those jobs have committed.

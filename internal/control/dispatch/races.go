@@ -21,7 +21,14 @@ func (r races) remedy() {
 		r.attempts[id].moved = true
 		r.displace(r.attempts[id])
 	}
-	for _, race := range all.Races {
+	r.start(all.Races)
+}
+
+// takeUpForks comes before the waiting jobs are matched.
+func (r races) takeUpForks() { r.start(r.sched.Forks(r.rival)) }
+
+func (r races) start(all []schedule.Race) {
+	for _, race := range all {
 		r.metrics.raced.Inc()
 		r.propose(race.Binding, r.attempts[race.Of])
 	}

@@ -43,6 +43,7 @@ type decisions interface {
 	Due() float64
 	Match() (bound []schedule.Binding, more bool)
 	Trims() []schedule.Trim
+	Forks(rival func(schedule.AttemptID) (schedule.Job, bool)) []schedule.Race
 	Remedies(rival func(schedule.AttemptID) (schedule.Job, bool)) schedule.Remedies
 	Repack(region string, patience func(pilot uint64) float64) []schedule.Dismissal
 }
@@ -100,6 +101,7 @@ type pinScheduler interface {
 
 type supplyScheduler interface {
 	HasPieces(task uint64) bool
+	UnfitPieces() (pieces []schedule.JobID, unread []uint64)
 	SetSupply(factory string, m schedule.Machine, pilots int)
 
 	Divide(left schedule.Budget, bids []schedule.Bid) []int

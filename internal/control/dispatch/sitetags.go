@@ -3,6 +3,7 @@ package dispatch
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"example.org/tess/api"
 )
@@ -61,19 +62,23 @@ func (r *reconciler) reenrol(s *site) {
 
 // drain stops, or starts again, giving work to the sites that an admin has drained, removed, moved or resumed.
 func (ss *sites) drain() {
+	unfit := sync.OnceValue(ss.unfit)
 	for _, name := range slices.Sorted(maps.Keys(ss.byName)) {
 		s := ss.byName[name]
 		changed, was := s.follow(ss.dir), s.finishing
-		if s.finishing = ss.stranded(s); changed || !slices.Equal(was, s.finishing) {
+		if s.finishing = ss.stranded(s, unfit); changed || !slices.Equal(was, s.finishing) {
 			ss.reenrol(s)
 		}
 	}
 }
 
 // stranded lists the tasks with jobs that have begun in pieces, and that may run only at s and other sites that are being drained.
-func (ss *sites) stranded(s *site) (tasks []uint64) {
+func (ss *sites) stranded(s *site, unfit func() map[string][]uint64) (tasks []uint64) {
 	if !s.draining || s.region == "" {
 		return nil
+	}
+	if len(s.pilots) > 0 {
+		tasks = slices.Concat(unfit()[s.name], unfit()[anySite])
 	}
 	for tag, limited := range s.tags {
 		if !slices.ContainsFunc(api.TagSites(tag), func(name string) bool { return !ss.get(name).draining }) {
@@ -81,7 +86,31 @@ func (ss *sites) stranded(s *site) (tasks []uint64) {
 		}
 	}
 	slices.Sort(tasks)
-	return slices.DeleteFunc(tasks, func(task uint64) bool { return !ss.sched.HasPieces(task) })
+	return slices.DeleteFunc(slices.Compact(tasks), func(task uint64) bool { return !ss.sched.HasPieces(task) })
+}
+
+// anySite stands for the sites of jobs that the scheduler has yet to read.
+const anySite = ""
+
+// unfit lists for each site the tasks with jobs that have run there, and whose other pieces fit no machine that takes work.
+func (ss *sites) unfit() map[string][]uint64 {
+	tasks := map[string][]uint64{}
+	if ss.now < ss.graceUntil { // not all pilots have been heard
+		return tasks
+	}
+	pieces, unread := ss.sched.UnfitPieces()
+	tasks[anySite] = unread
+	for _, id := range pieces[:min(len(pieces), tasksPerSweep)] {
+		j := ss.job(id)
+		if j == nil {
+			continue
+		}
+		for _, run := range j.Earlier {
+			name := run.GetAttempt().GetSite()
+			tasks[name] = append(tasks[name], id.Task)
+		}
+	}
+	return tasks
 }
 
 // follow takes what the directory says of the site, and reports whether that is news. One that is not listed is draining.

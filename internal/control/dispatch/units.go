@@ -76,6 +76,11 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	}
 	if p.Merges() {
 		u.Resume = nearParts(j)
+		for _, run := range p.Earlier {
+			if had := run.GetResources().GetDiskBytes(); run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_OUT_OF_DISK {
+				u.LeastDisk = had + had/4 // what it asks for now is only a guess
+			}
+		}
 	}
 	return u
 }

@@ -130,6 +130,22 @@ func (s *Scheduler) AwaitsSteadyPilots() bool {
 	})
 }
 
+// UnfitPieces lists the waiting pieces of jobs that have begun, which fit no machine that takes work or could be started.
+// It also lists the tasks that may have some: their jobs are not read while no machine is of their class.
+func (s *Scheduler) UnfitPieces() (pieces []JobID, unread []uint64) {
+	for id, t := range s.tasks {
+		if len(t.Waiting) == 0 && t.LacksMachines() {
+			unread = append(unread, id)
+		}
+	}
+	for _, j := range s.state.Window {
+		if j.OfCutJob() && !j.Class.AnyShape(nil, func(sh *state.Shape) bool { return sh.Welcomes(j) }) {
+			pieces = append(pieces, j.ID.JobID)
+		}
+	}
+	return pieces, unread
+}
+
 // Unavailable takes word that no origin can supply a file, and returns the jobs in the window that read it.
 func (s *Scheduler) Unavailable(file uint64) (jobs []JobID) {
 	if f := s.state.Files[file]; f != nil {

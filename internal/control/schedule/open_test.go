@@ -16,12 +16,11 @@ func TestSeveralTasksSoftwareFitsAPilotsDiskTogether(t *testing.T) {
 	bugtest.Shows(t, len(bound) > 1, "3612: each task's software is compared with the disk by itself", len(bound))
 }
 
-func TestAForkIsTakenUpBesideWaitingJobs(t *testing.T) {
+func TestAForkIsTakenUpWhereNoSecondSlotComesFree(t *testing.T) {
 	g := uneven{rig: newRig(t, Config{})}
-	g.join(Machine{Region: "r", Resources: Resources{Cores: 2}})
+	g.join(Machine{Region: "r", Resources: Resources{Cores: 1}})
 	g.submit(Task{User: "ada"}, Job{Estimate: 3600, Saves: true, Fork: 600})
 	g.match()
-	g.submit(Task{User: "ada"}, Job{Estimate: 3600})
-	races := g.remedies(30).Races
-	bugtest.Shows(t, len(races) == 0, "4431: with no idle slot, the save that may be further on is dropped", races)
+	all := g.remedies(30)
+	bugtest.Shows(t, len(all.Races)+len(all.Moves)+len(g.Forks(nextAttempt)) == 0, "4431: with one slot, the save that may be further on is dropped", all)
 }

@@ -12,6 +12,7 @@ type races struct {
 	stragglers []*state.Run // that the sweep has found
 	racers     []*state.Run // and some runs that are not, or no longer
 	exposed    []*state.Run // and some that are no longer
+	forked     []*state.Run // that have another save to be raced from, and some that have no longer
 	checked    float64      // when it was last asked whether other work could use their slots
 }
 
@@ -60,8 +61,32 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 // SetFork gives a running attempt a Job.Fork, counted from its start.
 func (s *Scheduler) SetFork(id AttemptID, seconds float64, step uint32) {
 	if v := s.runs[id]; v != nil {
+		if v.Job.Fork == 0 {
+			s.races.forked = append(s.races.forked, v)
+		}
 		v.Job.Fork, v.Job.ForkStep = float32(seconds), step
 	}
+}
+
+// Forks gives slots that have just come free to racers whose saves may be well ahead. Call it before Match, which would leave
+// them none on a busy grid. rival is as in Remedies.
+func (s *Scheduler) Forks(rival func(AttemptID) (Job, bool)) (started []Race) {
+	const perCall = 16
+	for range min(len(s.races.forked), perCall) {
+		v := s.races.forked[0]
+		if s.races.forked = s.races.forked[1:]; v.Index == 0 || !s.steward.ForkAtStake(v) {
+			continue
+		}
+		s.races.forked = append(s.races.forked, v)
+		if !s.steward.MayFork(v) {
+			continue
+		}
+		if spec, ok := rival(v.Job.ID); ok && s.runs[spec.ID] == nil {
+			started = append(started, s.race(v, spec, racing.Race)...)
+		}
+		v.RaceAfter = s.state.Now + s.state.Config.Lease/reviewsPerLease
+	}
+	return started
 }
 
 // race starts spec beside v, if there is a pilot for it.
@@ -88,8 +113,8 @@ func (s *Scheduler) race(v *state.Run, spec Job, remedy racing.Remedy) []Race {
 	}
 	s.steward.Started(v, j, p)
 	s.start(j, p, s.state.Now)
+	s.runs[j.ID].Rescuing = leaving != nil || s.steward.ForkAtStake(v)
 	s.races.pair(v, s.runs[j.ID])
-	s.runs[j.ID].Rescuing = leaving != nil
 	return []Race{{Binding: b, Of: v.Job.ID}}
 }
 

@@ -64,7 +64,9 @@ func (s *Scheduler) preempt(p *state.Pilot, j *state.Job, leaving []*state.Run) 
 func (s *Scheduler) start(j *state.Job, p *state.Pilot, at float64) {
 	g, v := s.state, &state.Run{Job: j, Pilot: p, Started: at, Step: j.Next}
 	s.runs[j.ID], p.Runs = v, append(p.Runs, v)
-	j.Spots = nil
+	if j.Spots = nil; j.Fork > 0 {
+		s.races.forked = append(s.races.forked, v)
+	}
 	j.Task.Begun++
 	j.Task.Spread.Begin(j)
 	if !p.Gone {

@@ -168,6 +168,7 @@ func (m *Matcher) Review(j *state.Job) {
 	}
 	m.considerShort(j)
 	before := j.Need
+	state.ShrinkDisk(m.Grid, j)
 	if !j.Saves {
 		m.guessTime(j)
 	}

@@ -217,15 +217,19 @@ func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot)
 		stride := max(len(o.Pilots)/sampled, 1)
 		for i := int(j.Serial % uint64(stride)); i < len(o.Pilots); i += stride {
 			p := o.Pilots[i]
-			p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
-			speed := s.Speeds.Speed(p)
-			if speed > most && p.Machine.Finishing == nil && (apart == nil || p.Machine.Host != apart.Machine.Host) && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
-				j.Need.Band.Within(s.ReadBand(r, p.Machine.Site)) {
+			if speed := s.Speeds.Speed(p); speed > most && (apart == nil || p.Machine.Host != apart.Machine.Host) && s.mayStart(j, p) {
 				best, most = p, speed
 			}
 		}
 	}
 	return best
+}
+
+// mayStart reports whether p, whose shape fits j, could start it now.
+func (s *Steward) mayStart(j *state.Job, p *state.Pilot) bool {
+	p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
+	return p.Machine.Finishing == nil && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
+		j.Need.Band.Within(s.ReadBand(p.Shape.Region, p.Machine.Site))
 }
 
 // Faster returns the pilot that should start j, which p was about to. That is another of p's region if j would end the night, and one that is idle is faster.

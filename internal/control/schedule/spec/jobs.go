@@ -43,6 +43,9 @@ type Task struct {
 // Software is kept beside what is lent, for which a pilot leaves a fifth of its disk.
 func (t Task) MachineDisk(job int64) int64 { return max(job, (job+t.Software)/5*4) }
 
+// JobDisk is the most that a job of t can have of a pilot that lends so much.
+func (t Task) JobDisk(machine int64) int64 { return machine - max(t.Software-machine/4, 0) }
+
 // Job is a job that waits for its next attempt.
 type Job struct {
 	ID       AttemptID
@@ -76,6 +79,8 @@ type Job struct {
 	Region string
 	// Rival, in a unit that is adopted, is the number of another live attempt of the same steps. The later of the two races the earlier.
 	Rival uint32
+	// LeastDisk, if set, is enough to be worth a try when no machine has Needs.Disk. It then gets all that the largest has.
+	LeastDisk int64
 	// Fork is for how much of its run time an earlier racer's save may be ahead of it, unless it gets past ForkStep.
 	Fork     float64
 	ForkStep uint32

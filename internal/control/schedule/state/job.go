@@ -67,6 +67,8 @@ type Job struct {
 	Fork     float32      // as in spec.Job, until it is raced
 	ForkStep uint32
 
+	LeastDisk int64 // as in spec.Job
+
 	Saves        bool
 	Guessed      bool  // need.time is what it is expected to take, and not its user's limit
 	Express      bool  // it is of a small task, and within its user's allowance
@@ -203,7 +205,7 @@ type Run struct {
 	Unraceable  bool    // the queue allowed none, when it was last asked
 	Stopgap     bool    // it saves seldom, and began on a reclaimable machine though a steady one was to come
 	Exposed     bool    // it is listed among the runs that need one on a steady machine
-	Rescuing    bool    // it took another run's slot to race, and keeps that
+	Rescuing    bool    // it races in a slot that it keeps: another run's, or one for a save that may be well ahead
 	Rival       *Run    // that runs the same steps
 	Progress
 }

@@ -131,6 +131,29 @@ func (s *Grid) LeaveShape(p *Pilot) {
 	s.Retire(sh)
 }
 
+// Welcomes reports whether a machine of the shape that is large enough for j takes new work, or could be started.
+func (sh *Shape) Welcomes(j *Job) bool {
+	return sh.HasRoom(j) && (sh.Potential > 0 || slices.ContainsFunc(sh.members, func(p *Pilot) bool {
+		return p.Machine.Finishing == nil && j.Need.WithDisk(j.Need.MachineDisk).Within(p.Machine.Resources)
+	}))
+}
+
+// ShrinkDisk has a job that may do with less ask for no more disk than the largest machine has. It first waits a lease, to hear of them all.
+func ShrinkDisk(s *Grid, j *Job) {
+	if j.LeastDisk == 0 || s.Now-j.Entered < s.Config.Lease {
+		return
+	}
+	var most int64
+	for _, sh := range j.Class.Shapes {
+		if j.Need.WithDisk(0).Within(sh.most) {
+			most = max(most, j.Task.JobDisk(sh.most.Disk))
+		}
+	}
+	if j.LeastDisk <= most && most < j.Need.Disk {
+		j.Need.Disk, j.Need.MachineDisk = most, j.Task.MachineDisk(most)
+	}
+}
+
 // Retire forgets a shape if it has no pilots and none could be started.
 func (s *Grid) Retire(sh *Shape) {
 	s.Version++

@@ -122,6 +122,11 @@ func (s *Grid) DropSpans(t *Task) {
 	}
 }
 
+// LacksMachines reports whether some of t's jobs outside the window are of a class that no machine has.
+func (t *Task) LacksMachines() bool {
+	return slices.ContainsFunc(t.backlogs, func(b *backlog) bool { return len(b.feed.Class.Shapes) == 0 })
+}
+
 // Rewindow takes word that t's jobs in the window have changed. They stand for those outside.
 func (s *Grid) Rewindow(t *Task) {
 	for _, b := range t.backlogs {
