@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestWholeReadsFailAProgramThatLeavesOne(t *testing.T) {
@@ -41,4 +42,20 @@ func TestWholeReadsAllowAnyRangeThatIsReadToItsEnd(t *testing.T) {
 	m, b := newMachine(t, noStallCounts), shell(`curl -s $1 | wc -c; curl -s -r 5-9 $1; curl -s -r 0-1,7-8 $1 >/dev/null; curl -sI $1 >/dev/null`, "{input}")
 	b.Program.Stream, b.Program.WholeReads, b.Inputs = true, true, []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
 	m.run(b).gives(map[string]string{"stdout": "31457280\nAAAAA"})
+}
+
+func TestAReaderThatSaysItHasTimedOutFailsItsJobAndOneThatHasEnoughDoesNot(t *testing.T) {
+	needCurl(t)
+	m := newTracingMachine(t, noStallCounts)
+	input := m.input("a", strings.Repeat("A", 30<<20))
+	run := func(script string) outcome {
+		return m.run(streaming(shell(script, "{input}"), api.StreamAs_STREAM_AS_HTTP, input))
+	}
+	for _, code := range []string{"28", "124"} {
+		run(`curl -s $1 | { head -c 5; exit `+code+`; } | wc -c`).ends(failed, "left a read of a before its end")
+	}
+	run(`curl -s $1 | head -c 5`).gives(map[string]string{"stdout": "AAAAA"})
+	run(`curl -s $1 | wc -c; timeout 0.01 sleep 600; true`).gives(map[string]string{"stdout": "31457280\n"})
+	o := run(`curl -s $1 | bash -c 'read -t 0.01 text; echo ${#text}'`)
+	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "202: a reader that keeps its timeout to itself commits", o.Report)
 }

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,10 @@ type impatience struct {
 	looked  time.Time
 	stalled time.Time // the end of the last response that was
 	left    time.Time // when a response last waited during which a process had exited
+
+	timedOut time.Time // when a process last said that it had
+	dropped  time.Time // when a response was last left that nothing had held up
+	reason   error     // for that one
 }
 
 func (i *impatience) begin(count func() [trace.Kinds]int) {
@@ -31,6 +36,12 @@ func (r *run) noteImpatience() {
 	before, since := i.counted, i.looked
 	i.begin(i.count)
 	came := func(e trace.Event) bool { return i.counted[e] != before[e] }
+	if came(trace.TimedOut) {
+		i.timedOut = i.looked
+	}
+	if i.reason != nil && i.timedOut.Sub(i.dropped).Abs() < readTime { // so it has not left as head does, with enough
+		r.left = cmp.Or(r.left, i.reason)
+	}
 	for resp := range r.open {
 		if !resp.waiting.IsZero() && (resp.outwaited || came(trace.Exited) && resp.waiting.Before(since)) {
 			resp.outwaited, i.left = true, i.looked

@@ -165,6 +165,7 @@ func (r *run) judge(resp *response, taken bool) {
 			delete(r.dropped, resp.asked)
 		}
 	case !resp.held():
+		r.impatience.dropped, r.impatience.reason = time.Now(), resp.leftError()
 		if r.whole {
 			r.left = cmp.Or(r.left, resp.leftError())
 		}
@@ -202,6 +203,7 @@ type Doubts struct {
 	run *run
 	// For each, the offset in its connection that the program has yet to reach. It is nil until they are listed.
 	offsets map[*response]int64
+	whole   bool // they include those that nothing has held up
 }
 
 // Doubts returns those about what the program has done so far.
@@ -237,9 +239,11 @@ func (d *Doubts) list() bool {
 	if r.noteTime(); time.Since(r.thawed) < patience {
 		return false
 	}
+	r.noteImpatience()
 	d.offsets = map[*response]int64{}
+	d.whole = r.whole || time.Since(r.impatience.timedOut) < readTime
 	for resp := range r.open {
-		if _, again := r.dropped[resp.asked]; again || r.whole || resp.held() {
+		if _, again := r.dropped[resp.asked]; again || d.whole || resp.held() {
 			d.offsets[resp] = resp.conn.sent()
 		}
 	}
@@ -284,10 +288,13 @@ func (d *Doubts) blame() error {
 	defer d.run.mu.Unlock()
 	var left error
 	for resp := range d.offsets {
-		if resp.held() || !d.run.whole {
+		if resp.held() || !d.whole {
 			return ErrGaveUp
 		}
 		left = resp.leftError()
+	}
+	if left != nil && !d.run.whole && len(d.run.dropped) == 0 { // it is still open, so no process that has timed out was reading it
+		return d.run.left
 	}
 	return cmp.Or(left, ErrGaveUp)
 }

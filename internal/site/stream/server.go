@@ -34,7 +34,7 @@ const patience = 500 * time.Millisecond
 // ErrGaveUp says that the program left a read that the grid had held up.
 var ErrGaveUp = errors.New("the program gave up on a read, or may have, while the cache kept it waiting, or it or its pilot was paused")
 
-// LeftError says that the program left a response of the named input which the grid had not held up. Only a Session with Whole minds that.
+// LeftError says that the program left a response of the named input which the grid had not held up. That counts with Whole, or beside a process that has timed out.
 type LeftError string
 
 func (e LeftError) Error() string {

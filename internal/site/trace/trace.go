@@ -92,6 +92,8 @@ const (
 	Ended
 	// Unread says that one has lost a reader that it may have kept waiting.
 	Unread
+	// TimedOut says that one has exited with the code by which curl or timeout tell of their deadline.
+	TimedOut
 	// Kinds is how many events there are in all.
 	Kinds
 )
@@ -483,6 +485,9 @@ func (t *tracer) gone(id int, status unix.WaitStatus) {
 func (t *tracer) ended(p *process, status unix.WaitStatus) {
 	if status.Signal() == unix.SIGKILL {
 		t.killed(p)
+	}
+	if code := status.ExitStatus(); code == 28 || code == 124 {
+		t.count(TimedOut)
 	}
 	if status.Exited() {
 		t.count(Exited)

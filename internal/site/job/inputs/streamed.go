@@ -134,7 +134,7 @@ func (in *streamed) Left() error {
 // blameLeaving is nil unless err tells of a read that the program left of its own accord.
 func blameLeaving(err error) error {
 	if left, ok := errors.AsType[stream.LeftError](err); ok {
-		return fault.Blame("%v, as after a timeout of its own, and the task has --whole-reads", left)
+		return fault.Blame("%v, and either one of its processes has timed out or the task has --whole-reads", left)
 	}
 	return nil
 }
