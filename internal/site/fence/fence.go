@@ -25,6 +25,7 @@ type Fence struct {
 
 	mu     sync.Mutex
 	latest map[int]*attempt // by thread
+	woken  map[int]func()   // see Interrupted
 }
 
 // An attempt is a call that the fence makes for a thread. It outlasts a signal that interrupts the thread's wait,
@@ -36,6 +37,7 @@ type attempt struct {
 	answer  answer
 	// The kernel drops an answer that comes just after a signal, and does not say so. So a call that was answered may be repeated too.
 	told    bool
+	toldTo  uint64  // the id of that notification
 	earlier *answer // to the same call, if that was the thread's last
 }
 
@@ -65,7 +67,7 @@ func Raise(barred Barred, account int) (*Fence, error) {
 	if err != nil {
 		return nil, fmt.Errorf("seccomp: %w", err)
 	}
-	f := &Fence{barred: barred, account: account, listener: listener, latest: map[int]*attempt{}}
+	f := &Fence{barred: barred, account: account, listener: listener, latest: map[int]*attempt{}, woken: map[int]func(){}}
 	go f.serve()
 	return f, nil
 }
@@ -176,7 +178,17 @@ func (f *Fence) handle(n *notification) {
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 		err = ioctl(f.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &reply)
 	}
-	a.told = a.told || err == nil
+	if err == nil {
+		a.told, a.toldTo = true, n.id
+	}
+}
+
+// Interrupted is how a tracer says that a signal has ended a thread's wait for a send. If the thread then asks for the send that was last
+// answered, either that answer was dropped or it has more of the same to send. doubt is called if there is no telling which.
+func (f *Fence) Interrupted(thread int, doubt func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.woken[thread] = doubt
 }
 
 // attemptFor returns the attempt that answers a notification, and whether that is yet to be made.
@@ -199,6 +211,14 @@ func (f *Fence) attemptFor(n *notification) (a *attempt, fresh bool, err error) 
 	err = ioctl(f.listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &n.id)
 	last := f.latest[thread]
 	same := last != nil && last.request == r
+	if doubt := f.woken[thread]; doubt != nil && err == nil {
+		delete(f.woken, thread)
+		if again := same && last.told && r.sends; again && n.id == last.toldTo+1 { // the kernel numbers calls in turn, so it was that one which was interrupted
+			last.told = false
+		} else if again {
+			doubt()
+		}
+	}
 	if err != nil || same && !last.told {
 		_ = unix.Close(socket)
 		return last, false, err
@@ -221,4 +241,5 @@ func (f *Fence) Clear() {
 		}
 	}
 	clear(f.latest)
+	clear(f.woken)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/site/fence"
+	"example.org/tess/internal/site/trace"
 )
 
 // eachWidth builds testdata/subject for 64 and 32 bits, and runs the test with a function that puts it in a sandbox, as ./subject.
@@ -200,5 +201,25 @@ server, caller = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX); s
 print([socket.socket().connect_ex(("127.0.0.1", port)) for port in (%d, %d)])`, barred.Port(), open.Port()))
 	if got != "[13, 0]" || calls.Load() > 0 {
 		t.Errorf("it got %s, and %d calls came through", got, calls.Load())
+	}
+}
+
+// Most signals come too early or too late to have the kernel drop an answer, so this can pass by luck, but not fail by it.
+func TestNoSendOfAnI386ProgramIsMadeTwiceUnseen(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("only such a program has the fence send for it")
+	}
+	barred, _ := mock(t, "127.0.0.1")
+	c := fenced(t, barred)
+	needTracing(t, c)
+	build := exec.CommandContext(t.Context(), "go", "build", "-o", c.Work()+"/sender", "./testdata/sender")
+	build.Env = append(os.Environ(), "GOARCH=386", "CGO_ENABLED=0")
+	must(t, build.Run())
+	if err := exec.CommandContext(t.Context(), c.Work()+"/sender").Run(); err != nil {
+		t.Skipf("this machine cannot run such a program: %v", err)
+	}
+	out, seen := watched(t, c, "./sender")
+	if t.Log(out, seen); out != "0" && !seen.Has(trace.FileFailed) {
+		t.Errorf("%s were", out)
 	}
 }

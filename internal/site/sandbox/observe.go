@@ -49,6 +49,11 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 			stopWatch = watchRoom(d.Dir)
 		}
 	}}
+	opts.SendInterrupted = func(thread int) {
+		if k.fence != nil {
+			k.fence.Interrupted(thread, func() { raise(trace.FileFailed, "a signal may have had a 32-bit program's send made twice") })
+		}
+	}
 	if d.Run.Ledger != "" {
 		_ = RemoveAll(d.Run.Ledger) // whatever an earlier run has left there; if that stays, the next call fails
 		if ledger, err = os.OpenFile(d.Run.Ledger, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o444); err != nil {

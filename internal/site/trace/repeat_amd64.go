@@ -17,6 +17,14 @@ func repeatCall(th *thread) {
 	}
 }
 
+// wasSending reports whether a stopped thread has been interrupted in socketcall's sendto, sendmsg or sendmmsg.
+func wasSending(th *thread) bool {
+	const socketcall, sendto, sendmsg, sendmmsg = 102, 11, 16, 20
+	var regs unix.PtraceRegs
+	return fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) == nil && regs.Cs != wideCode && regs.Orig_rax == socketcall &&
+		isRestart(int64(int32(regs.Rax))) && (regs.Rbx == sendto || regs.Rbx == sendmsg || regs.Rbx == sendmmsg)
+}
+
 // isTimed reports whether a call is given a time to wait. That would start anew at each signal, so that an event loop's timers might never fire.
 func isTimed(regs *unix.PtraceRegs) bool {
 	const withTimeout = 1 << 3 // IORING_ENTER_EXT_ARG

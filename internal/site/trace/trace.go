@@ -54,6 +54,8 @@ type Options struct {
 	NoLoans bool
 	// Sums, if set, is a folder with the sums of the files whose reads are to be checked.
 	Sums string
+	// SendInterrupted, if set, hears of each thread of an i386 program whose send a signal has interrupted, before it goes on.
+	SendInterrupted func(thread int)
 	// Disk, if not zero, is what it may write. To be refused more room than that is no fault of the machine's.
 	Disk int64
 }
@@ -415,6 +417,9 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 	const atResult = unix.SIGTRAP | 0x80
 	th, signal := t.meet(id), status.StopSignal()
 	request, pass := unix.PTRACE_CONT, syscall.Signal(0)
+	if event := status >> 16; t.SendInterrupted != nil && signal != atResult && (event == 0 || event == unix.PTRACE_EVENT_STOP) && wasSending(th) {
+		t.SendInterrupted(id)
+	}
 	switch event := int(status >> 16); {
 	case signal == atResult:
 		t.returned(th)
