@@ -121,6 +121,9 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 // A cache that holds files, and is neither temporary nor hidden in the home, may be one that a site mounts.
 func isOwnScratch(name, value string) bool {
 	home, words := os.Getenv("HOME"), strings.NewReplacer("-", "/", "_", "/")
+	if !strings.HasSuffix(name, "CACHE_DIR") { // which may lie in /cvmfs/alice.cern.ch
+		words = strings.NewReplacer("-", "/", "_", "/", ".", "/")
+	}
 	inHome := len(home) > 1 && strings.HasPrefix(value+"/", home+"/")
 	names := func(variable string) bool {
 		return os.Getenv(variable) != "" && strings.Contains(words.Replace(value+"/"), words.Replace("/"+os.Getenv(variable)+"/"))

@@ -184,6 +184,9 @@ func TestOnlyAnAccountsOwnScratchIsLeftOutOfItsVariables(t *testing.T) {
 	root := lay(t, map[string]string{"site/ed/cond/table": "1", "home/cond/table": "1", "home/.cache/old": "1"})
 	t.Setenv("HOME", root+"/home")
 	t.Setenv("USER", "ed")
+	if !isOwnScratch("TMPDIR", "/scratch/ed.123") {
+		t.Error("a temporary folder with a number is kept")
+	}
 	for value, want := range map[string]bool{
 		"/x/shared/cond": false, "/x/ed.example.org/cond": false, root + "/site/ed/cond": false, root + "/home/cond": false,
 		root + "/home/.cache": true, "/x/scratch/ed": true, "/x/numba-ed": true,

@@ -85,7 +85,7 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 	// A link saves writing and syncing a copy for each grid. Where there can be none, Up makes the copy.
 	installed := localgrid.ProgramPath(dir)
 	_, _ = os.Mkdir(filepath.Dir(installed), 0o755), os.Link(program, installed)
-	shape.AnyUser, shape.Unguarded = true, true // tests run several users' jobs on any machine
+	shape.AnyUser, shape.Unguarded = true, program == Build(t) // tests run on any machine, but earlier releases lack the second flag
 	if g.Grid, err = localgrid.Up(t.Context(), dir, shape, g.program, false); err != nil {
 		t.Fatal(err)
 	}

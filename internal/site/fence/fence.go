@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -19,6 +20,9 @@ import (
 
 // A Fence serves the programs that one thread starts.
 type Fence struct {
+	// Lenient lets a process that has closed its memory make its own calls. It is for programs that could get round the fence anyway.
+	Lenient atomic.Bool
+
 	barred   Barred
 	account  int
 	listener int
@@ -116,9 +120,10 @@ type notification struct {
 }
 
 type answer struct {
-	id       uint64
-	value    int64
-	errno, _ int32 // negative
+	id    uint64
+	value int64
+	errno int32 // negative
+	flags uint32
 }
 
 func answerOf(value int, err error) answer {
@@ -159,16 +164,19 @@ func (f *Fence) serve() {
 func (f *Fence) handle(n *notification) {
 	thread := int(n.thread)
 	a, mine, err := f.attemptFor(n)
-	if err != nil {
+	switch {
+	case f.Lenient.Load() && (errors.Is(err, unix.EFAULT) || errors.Is(err, unix.EPERM)):
+		a = &attempt{answer: answer{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}}
+	case err != nil:
 		a = &attempt{answer: answerOf(0, err)}
-	} else if mine {
+	case mine:
 		a.answer = a.keep(answerOf(f.perform(thread, a.socket, a.request)))
 		f.mu.Lock()
 		_ = unix.Close(a.socket)
 		a.socket = -1
 		f.mu.Unlock()
 		close(a.done)
-	} else {
+	default:
 		<-a.done
 	}
 	reply := a.answer

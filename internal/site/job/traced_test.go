@@ -179,7 +179,9 @@ func TestAScriptThatOutlivesACrashAndItsStackTraceStaysTraced(t *testing.T) {
 			t.Skip(err)
 		}
 	}
-	o := newTracingMachine(t).run(shell(`python3 -c '
+	m := newTracingMachine(t)
+	m.run(shell(`echo 'gdb -nx -batch -ex bt -p $1 | cat' >$TMPDIR/gdb-backtrace.sh; sh $TMPDIR/gdb-backtrace.sh $$; echo whole >out`)).gives(map[string]string{"out": "whole\n"})
+	o := m.run(shell(`python3 -c '
 import ctypes, os, signal
 ctypes.CDLL(None).prctl(0x59616d61, ctypes.c_ulong(-1))
 signal.signal(signal.SIGABRT, lambda *_: (os.system(f"gdb -nx -batch -ex bt -p {os.getpid()}"), os._exit(1)))

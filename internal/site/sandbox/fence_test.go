@@ -198,7 +198,8 @@ func TestAProgramThatIsNotIsolatedIsFencedToo(t *testing.T) {
 	got := saidByPython(t, c, fmt.Sprintf(`
 import socket
 server, caller = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX); server.bind("s"); server.listen(); caller.connect("s")
-print([socket.socket().connect_ex(("127.0.0.1", port)) for port in (%d, %d)])`, barred.Port(), open.Port()))
+print([socket.socket().connect_ex(("127.0.0.1", port)) for port in (%d, %d)])
+import ctypes; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); socket.socket().connect(("127.0.0.1", %[2]d)) # though it is undumpable`, barred.Port(), open.Port()))
 	if got != "[13, 0]" || calls.Load() > 0 {
 		t.Errorf("it got %s, and %d calls came through", got, calls.Load())
 	}

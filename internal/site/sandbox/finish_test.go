@@ -32,6 +32,8 @@ signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_RE
 			`os.mkfifo("named"); p = subprocess.Popen("exec <named; sleep 0.2; md5sum", shell=True, stdout=-1); f = os.open("named", os.O_WRONLY); os.write(f, data); os.close(f); print(p.stdout.read(32) == want)`,
 			`print(piped(lambda f: os.writev(f.fileno(), parts)) and sent(lambda s: s.send(data)) and sent(lambda s: s.sendmsg(parts)))`,
 			`threading.Thread(target=steal, daemon=True).start(); print(received(lambda s: s.recv(4, socket.MSG_WAITALL)) and received(lambda s: s.recvmsg(4, 0, socket.MSG_WAITALL)[0]))`,
+			`import tty; m, s = os.openpty(); tty.setraw(s); p = subprocess.Popen("sleep 0.2; head -c 99999 | wc -c", shell=True, stdin=m, stdout=-1); print(os.write(s, data[:99999]) == 99999)`,
+			`for _ in range(50): a, b = socket.socketpair(); subprocess.Popen(["echo"], stdout=b); b.close(); assert a.recv(99, socket.MSG_WAITALL) == b"\n"` + "\nprint(True)",
 			`print(multiprocessing.Pool(2, maxtasksperchild=1).map(bytes, [data] * 6, 1) == [data] * 6)`,
 			`p = subprocess.Popen(["sleep", "0.2"], stdin=-1); print(os.write(p.stdin.fileno(), data) == 1 << 16)`,
 			`print(bytes(32) not in os.urandom(1 << 26) and len(os.getrandom(1 << 24)) == 1 << 24)`,

@@ -173,6 +173,7 @@ func (k *supervisor) fenceIn(barred fence.Barred) (err error) {
 		if k.fence, err = fence.Raise(barred, account); err != nil {
 			return fmt.Errorf("%w: %w", errNoFence, err)
 		}
+		k.fence.Lenient.Store(k.Root == "")
 	}
 	return err
 }

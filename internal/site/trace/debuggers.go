@@ -1,6 +1,8 @@
 package trace
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -54,16 +56,31 @@ func (t *tracer) debugs(*thread) bool {
 	return true
 }
 
+// printsStack reports whether a thread runs below the script by which ROOT has gdb print a stack, as it does at Fatal too.
+// With no crash, gdb is then left to fail, and ROOT goes on.
+func printsStack(th *thread) bool {
+	const generations = 5
+	id := th.id
+	for range generations {
+		id = numberIn(id, "status", "PPid")
+		if args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", id)); strings.Contains(string(args), "gdb-backtrace.sh\x00") {
+			return true
+		}
+	}
+	return false
+}
+
 // asksForTracer serves the child on which gdb tries out what the kernel can do.
 func (t *tracer) asksForTracer(th *thread) bool {
-	if t.debugs(th) {
+	if printsStack(th) || t.debugs(th) {
 		t.loans[th.id] = 0
 	}
 	return false
 }
 
 func (t *tracer) attaches(th *thread) bool {
-	if target := th.int(1); t.debugs(th) && !t.NoLoans && target != th.id && !t.processOf(th.id).nested && ptrace(unix.PTRACE_INTERRUPT, target, 0, 0) == nil {
+	if target := th.int(1); (len(t.crashed) > 0 || !printsStack(th)) && t.debugs(th) && !t.NoLoans &&
+		target != th.id && !t.processOf(th.id).nested && ptrace(unix.PTRACE_INTERRUPT, target, 0, 0) == nil {
 		t.release(target)
 		t.loans[target] = th.id
 	}

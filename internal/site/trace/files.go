@@ -35,9 +35,9 @@ func fileCalls() []call {
 	return []call{
 		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or(verified(0, atPosition, (*tracer).read))},
 		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: verified(0, atPosition, uses(0))},
-		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, streamGoesOn(3)))},
-		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, streamGoesOn(2)))},
-		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: random.or(leftUnread(firstBuffer, always))},
+		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, socketsCause(3)))},
+		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, socketsCause(2)))},
+		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: random.or(leftUnread(firstBuffer, bySignal))},
 		finished("write pwrite64", writes(oneBuffer)),
 		finished("writev", writes(listedBuffers)),
 		writing("pwritev pwritev2", listedBuffers),
@@ -162,7 +162,7 @@ func (t *tracer) read(th *thread, result int64) {
 	t.used(th, result, 0)
 	t.readSignals(th, result)
 	if result >= atomicWrite && uint64(result) < th.args[2] && isEndless(th.file(th.int(0))) {
-		leftUnread(oneBuffer, always)(t, th, result)
+		leftUnread(oneBuffer, bySignal)(t, th, result)
 	}
 }
 

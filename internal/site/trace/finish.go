@@ -113,12 +113,14 @@ func (th *thread) endFinishing() {
 	}
 }
 
-// waitsForItsReader reports whether a thread writes to a pipe or a socket, and waits for room there.
+// waitsForItsReader reports whether a thread writes to a pipe, a socket or a terminal, and waits for room there.
 func waitsForItsReader(th *thread) bool {
 	var file unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", th.id, th.int(0)), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &file)
 	kind := file.Mode & unix.S_IFMT
-	return err == nil && (kind == unix.S_IFIFO || kind == unix.S_IFSOCK) && th.blocks(th.int(0))
+	const ptmx, firstPts, lastPts = 5, 136, 143
+	terminal := kind == unix.S_IFCHR && (file.Rdev_major == ptmx || file.Rdev_major >= firstPts && file.Rdev_major <= lastPts)
+	return err == nil && (terminal || kind == unix.S_IFIFO || kind == unix.S_IFSOCK) && th.blocks(th.int(0))
 }
 
 func readsEndlessly(th *thread) bool {

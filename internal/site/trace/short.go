@@ -108,41 +108,60 @@ func (th *thread) blocks(fd int) bool {
 	return flags&unix.O_NONBLOCK == 0
 }
 
-// leftUnread follows a read that is meant to be whole. wasCut reports whether only a signal can have made it short.
-func leftUnread(list buffers, wasCut func(*thread) bool) func(*tracer, *thread, int64) {
+// A cause is why a read was short.
+type cause int
+
+const (
+	ownCause    cause = iota // as it would have been untraced
+	eitherCause              // so it counts only if a signal comes with it
+	signalCause
+)
+
+// leftUnread follows a read that is meant to be whole.
+func leftUnread(list buffers, why func(*thread) cause) func(*tracer, *thread, int64) {
 	return func(_ *tracer, th *thread, result int64) {
-		if result > 0 && list.after(th, uint64(result)) != 0 && th.remainder == nil {
-			th.remainder = &remainder{read: true, doubtful: !wasCut(th)}
+		if result <= 0 || list.after(th, uint64(result)) == 0 || th.remainder != nil {
+			return
+		}
+		if c := why(th); c != ownCause {
+			th.remainder = &remainder{read: true, doubtful: c == eitherCause}
 		}
 	}
 }
 
-func always(*thread) bool { return true }
+func bySignal(*thread) cause { return signalCause }
+func always(*thread) bool    { return true }
 
 // streamGoesOn reports whether the socket of a call, whose flags are in the given argument, had no cause of its own to give less than all.
 func streamGoesOn(flags int) func(*thread) bool {
-	return func(th *thread) bool {
+	return func(th *thread) bool { return socketsCause(flags)(th) == signalCause }
+}
+
+func socketsCause(flags int) func(*thread) cause {
+	return func(th *thread) cause {
 		if th.int(flags)&(unix.MSG_DONTWAIT|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) != 0 || !th.blocks(th.int(0)) {
-			return false
+			return ownCause
 		}
 		process, err := unix.PidfdOpen(numberIn(th.id, "status", "Tgid"), 0)
 		if err != nil {
-			return false
+			return eitherCause
 		}
 		defer unix.Close(process)
 		socket, err := unix.PidfdGetfd(process, th.int(0), 0) // since Linux 5.6
 		if err != nil {
-			return false
+			return eitherCause
 		}
 		defer unix.Close(socket)
 		kind, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TYPE)
 		limit, err := unix.GetsockoptTimeval(socket, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
-		if kind != unix.SOCK_STREAM || err != nil || limit.Nano() != 0 {
-			return false
-		}
 		ended, _ := unix.Poll([]unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}, 0)
 		unread, _ := unix.IoctlGetInt(socket, unix.SIOCINQ) // the rest may have come since, and then the end
-		return ended == 0 || unread > 0
+		if kind != unix.SOCK_STREAM || ended > 0 && unread == 0 {
+			return ownCause
+		} else if err != nil || limit.Nano() != 0 {
+			return eitherCause
+		}
+		return signalCause
 	}
 }
 
