@@ -134,3 +134,7 @@ Programs may exit 0 after any of these. So no output, save or step is kept from 
 | A full or failing disk or mount | The tracer sees a call fail with `ENOSPC`, `EDQUOT`, `EIO`, `ESTALE` or the like, or a mapped page fail. Devices such as `/dev/full` do not count. A fault that the pilot itself meets counts for all that are running. |
 | Changed software, images, inputs or sent files | After each run, or when sent files are copied, it reads again every file whose ctime has changed. It reads all of a run's inputs, software and image again, which finds a failing device, before a save or a result of that run leaves the machine. Later steps go on while software, or an input that they share, is read. A notice must leave time for that, or the job goes on from its save before. The next job fetches them anew. |
 | A folder that was replaced | After each run, and every 10 s, it checks that no other has taken the place of a `--mount`, of a link on the way to it, or of a folder or a link to one in a folder that is shown as it was, on a local disk. A link to a file there counts once the old file has gone. The program might have found nothing. To spare running jobs, mount the folder above. A job that meets this time after time, with no save between, does use up its tries. |
+
+## Since release 0.7
+
+No program is started again untraced, and no pilot goes untraced unasked: see [201](bugs/201-signalled-runs-commit.md). The tracer also [checks each read of an input](bugs/3219-brief-bad-read.md).

@@ -15,3 +15,7 @@
 **Since 0.7.** [Jobs are now traced](../tracing.md), so each signal's sender is known (`TestNothingIsCommittedOfARunWhoseProgramAloneWasSignalled`). The fix above is left for runs that cannot be, where a signal to the program alone is still not seen.
 
 **Still open for untraced runs.** The kernel tells only a program and its tracer, so I found nothing more to watch. Such a job is now marked `untraced` in the manifest, through saves, parts and reuse (`TestAJobSaysIfAnyOfItsStepsWasUntraced`). That is no fix, and `TestAnUntracedRunWhoseChildIsKilled` is expected to fail.
+
+**Only on request.** A pilot that could not trace used to warn and go on, and a program with a debugger or a short call was started again untraced. Now the pilot exits with the cause, and such a job fails and names `TESS_TRACE=0`.
+A script that succeeds after a crashed process was lent to gdb runs again traced, with gdb kept out. What is left of 201 needs `TESS_TRACE=0`, `--no-tracing` or `--allow-unguarded`. `tess up` gives the last, and says so, on a machine that needs it.
+The cost is that sites without `ptrace`, and users of strace or LeakSanitizer, must add an option. Tests: `TestAPilotThatCannotGuardJobsWorksOnlyIfItsSiteSaysSo`, `TestAProgramWithADebuggerRunsUntracedOnlyIfAskedTo`.

@@ -14,9 +14,10 @@
 
 **Still open.** A timeout on warm data with no wait sends the same packets as `head`. A reader that asks for `Connection: close`, and calls `shutdown` with bytes unread once all have come, leaves no trace in the kernel.
 
-**Why the first cannot be fixed.** Take `curl --limit-rate 2M --max-time 1 URL | wc -c`, and `curl --limit-rate 2M URL | head -c 2M | wc -c`. Each reads about 2 MB in a second with no wait for the grid, closes with bytes unread, and ends with exit code 0.
-The first count is wrong and the second is right, and only the user's intent tells them apart. So a rule that spoils the first spoils the second at every attempt, and `head`, or a reader that has found its record, could never commit.
-The grid has no part in the short count: the reader was the slower side throughout, and would stop at the same place on any server. What the grid does hold up is caught.
+**A wrong guess.** I had argued that only intent tells `curl --max-time 1 URL | wc -c` from `curl URL | head -c 2M | wc -c`, since they send the same packets. But the tracer sees every process's exit code, and curl says 28, as `timeout` says 124.
+A job now fails by name if a process exits so within 2 s of a response being left (`TestAReaderThatSaysItHasTimedOutFailsItsJobAndOneThatHasEnoughDoesNot`). So does one that cuts a streamed read short with `timeout` on purpose.
+
+**What cannot be fixed.** A program that catches its own timeout and exits 0 makes the same calls as one that has found its record. The grid has no part in its short count: the reader was the slower side throughout. The last part of that test is expected to fail.
 
 **The remedy.** Since only the user knows, the user can say: with `--whole-reads` every response that is left spoils its run. One that was held up is still the grid's fault, and any other fails the job by name.
 A marker that the program writes when it is done was rejected, since a shell script writes it after a timeout too. So was demanding the whole file, which would defeat streaming by columns.

@@ -17,3 +17,5 @@
 **Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.
 
 **Untraced runs.** A few folders, such as the top of `/etc`, are still rebuilt. After an untraced run the pilot now compares their names with those from before, and discards the run if there is a new one (`TestAnUntracedRunThatMissesWhatTheHostHasAddedIsNotKept`). For `/etc` it does so in every attempt. To do the same for the folder above a job's software [failed sound work](4464-busy-folder-failed-untraced-jobs.md), so that is checked only in the first three, and a later attempt can still miss a name there. Beside such a folder a job may run four times.
+
+A run is now untraced [only on request](201-signalled-runs-commit.md). No new fix was built for the rest: without a tracer, `sleep 9` and a program that looks for the new name leave the same traces.

@@ -8,7 +8,9 @@
 
 **Fix.** The tracer notes when each such wait is to end. If no handler runs, it has the call made again for the time that is left, and then puts the argument back.
 
-**Still open.** Nothing is made again on arm64 or for a 32-bit program, nor is a timed `io_getevents` or `io_uring_enter`. A wait still ends if another thread takes the signal first. A socket's own timeout still starts anew, and a threaded program's read with `MSG_WAITALL` can still be short.
+The call is now made again as it returns, and not at the signal, so that works on arm64 and when another thread takes the signal. Reads with `MSG_WAITALL` are finished.
+
+**Still open.** Nothing is made again for a 32-bit program, nor is a timed `io_getevents` or `io_uring_enter`. A socket's own timeout still starts anew, or gives `EINTR` on arm64. A `poll` for the time that is left could stand in for that call; it was not built.
 
 **Test.** `TestATimedWaitOutlastsIgnoredSignalsAndEndsAtAHandledOne`. `TestASocketsTimeoutThatAnIgnoredSignalRestarts` is expected to fail.
 

@@ -11,3 +11,6 @@
 **Test.** `TestTheTracerFinishesTheCallsThatItCutsShort`.
 
 **Cost.** None is expected. It is not measured.
+
+**arm64.** Calls are now finished there too, and `writev`, `send`, `sendmsg` and reads with `MSG_WAITALL` on both. What cannot be finished spoils its run, which is never repeated untraced.
+The tests passed in an emulated arm64 machine with Linux 6.1, with signals every 100 ms in place of 1 ms. One case without namespaces could not start there, for lack of `/dev/shm`.

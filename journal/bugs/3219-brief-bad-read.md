@@ -8,10 +8,13 @@
 
 **Fix.** Logs and sent files now have sums, which are checked before a run's work is taken.
 
-The briefly bad input is open. It needs the bad page to leave the kernel's cache and the device to recover before the pilot reads it. To rule that out, the pilot would have to lock every input in memory, which it has no right to, or to serve every read itself. `--stream=file` does the latter, but not every machine has FUSE. I built neither.
+For an input, the pilot keeps a sum of every 16 KiB. After each `read`, `pread`, `sendfile` or the like, and before the program goes on, the tracer reads the same blocks from the kernel's cache and compares them.
+That needs no FUSE, and no second run. The program's own buffer is not used, since threads may share one, and a read seldom covers whole blocks.
 
-**The attempt that failed.** After a run, the pilot asked the kernel with `mincore` whether any page of an input had left its cache, and discarded the run if so. The case then ran twice and committed the right bytes. But a run whose pages were dropped with no damage was discarded too, and that is every run whose inputs are larger than the machine's free memory. Such a job would never commit, so I took the rule out. What is left to try is to repeat such a run through FUSE, where the machine has it.
+**Still open.** No call shows a read through a memory map. Untraced runs, software, and reads that bypass the kernel's cache are checked only afterwards too.
 
-**Test.** `TestALogThatRotsIsNotKept` and `TestACopyThatRotsUnderAProgramSpoilsItsRun`. `TestAnInputThatIsBadOnlyWhileItIsRead` is expected to fail.
+**The attempt that failed.** After a run, the pilot asked the kernel with `mincore` whether any page of an input had left its cache, and discarded the run if so. The case then ran twice and committed the right bytes. But a run whose pages were dropped with no damage was discarded too, and that is every run whose inputs are larger than the machine's free memory. Such a job would never commit, so I took the rule out. To repeat such a run through FUSE was not built: `mincore` also misses a page that has left and been read again.
+
+**Test.** `TestALogThatRotsIsNotKept` and `TestACopyThatRotsUnderAProgramSpoilsItsRun`. `TestAnInputThatIsBadOnlyWhileItIsRead`, whose part with a map is expected to fail.
 
 **Cost.** Logs are summed as they are printed. Speed is not measured.

@@ -13,3 +13,5 @@
 **Test.** `queue.TestTasksThatGoByEntriesShareNoSeedsAndSpareTheOthers`. `TestSeedsAfterTheGridHasRunOutOfThem` is expected to fail.
 
 **Cost.** Two fields in the log, behind this release's gate.
+
+**Between the counters.** Both now use one key, and tasks with `--entries` count down from the top, so no seed repeats until they meet (`TestTasksWithAndWithoutEntriesShareNoSeeds`). That takes 900 million in all, at 10,000 for each file.

@@ -11,3 +11,6 @@
 **Test.** `TestOnlyAProgramThatSetsDatesExcusesACopyThatHasChanged`.
 
 **Cost.** Each call that sets a date stops once at the tracer. It is not measured.
+
+**The rest.** Such a run is now made again with fresh copies, and the change is taken for the program's only if the same file changes again (`TestASentFileThatChangesUnderItsOldDateIsTheProgramsDoingOnlyIfItDoesSoAgain`).
+A program that rewrites a sent file to the same size and date runs its first step twice in each attempt.

@@ -6,8 +6,9 @@
 
 **Cause.** `software add` searches only for the typed path and the real one.
 
-**Fix.** Open, and not attempted. It could take each absolute path in the files that ends in the folder's name, and keep one that leads to the folder.
+**Fix.** It takes each absolute path in the files that ends in the folder's name, or goes on with a name at its top, and keeps those that lead to the folder. Jobs see the software there too. Two such paths are refused, unless `--at` chooses.
+A path with a space in it, or inside an archive, is still found only if it is the typed or the real one.
 
-**Test.** `TestSoftwareThatNamesAPathThroughAnotherLink`, expected to fail.
+**Test.** `TestSoftwareThatNamesAPathThroughAnotherLink`.
 
-**Cost.** None.
+**Cost.** `software add` reads the files once more. It is not measured.

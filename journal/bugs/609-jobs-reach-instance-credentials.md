@@ -11,3 +11,7 @@
 **Attempts that failed,** on a documentation address in a private network. The pilot adding that rule itself: an ordinary account gets `Operation not permitted`, from a user namespace too. A network namespace for the job: it has only loopback, so jobs lose every server, and joining it to the host's takes root or a network stack in user space. By reading, seccomp cannot see an address, Landlock knows only ports, and the service's is 80. Without namespaces a job has the pilot's account and can do whatever that can, so no rule tells them apart. Not tried: a root pilot changing the routing of a machine that tess did not start, which would also bind its other users of `nobody`.
 
 **Since 0.7.** [The supervisor makes each connection](../metadata-fence.md), on any pilot that isolates its jobs, and the routing rule has gone (`TestAJobReachesNeitherTheMetadataServiceNorWhatIsBarred`).
+
+**No silent fallback.** A pilot that cannot raise the fence now exits, unless its site gives `--lend-metadata` or `--allow-unguarded`. Jobs that are not isolated are fenced too (`TestAProgramThatIsNotIsolatedIsFencedToo`), and with `--cloud` their pilot is refused.
+
+**Still open.** Without `--cloud`, such a job can on purpose have another process of its account connect, or [close its memory](4732-undumpable-process-could-not-connect.md). It has all that account's rights, so no rule tells it from the pilot. `TestAJobThatIsNotIsolatedHasAnotherProcessConnect` is expected to fail.

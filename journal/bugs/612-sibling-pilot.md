@@ -15,3 +15,6 @@
 **Cost.** As for any secret inside a mount. Each job lists the folder in `/tmp`, which stays there. Pilots of 0.5.0 are not in it.
 
 **Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this. Of two pilots on a machine whose mounts disagree, the later is refused: `TestOfTwoPilotsWhoseMountsDisagreeTheLaterIsRefused`.
+
+**Pilots that cannot be asked.** As it starts, a pilot now searches its mounts for this account's pilots' folders, and refuses one that would show any (`TestAMountThatHoldsAnUnseenPilotsFolderIsRefused`). That finds dead pilots, and those of other machines.
+The search ends after four levels, 2,000 folders or 5 s, since a mount may be vast. A folder that is deeper or made later is still shown, and so is a token, which has no name to search for.

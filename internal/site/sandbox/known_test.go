@@ -1,10 +1,13 @@
 package sandbox
 
 import (
+	"fmt"
+	"os/exec"
 	"runtime"
 	"testing"
 
 	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/trace"
 )
 
@@ -62,4 +65,14 @@ import os, socket, struct
 server, caller = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX); server.bind("s"); server.listen(); caller.connect("s")
 print(struct.unpack("3i", server.accept()[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0] == os.getpid())`)
 	bugtest.Shows(t, out == "False", "2290: it sees another process as its caller", out)
+}
+
+func TestAJobThatIsNotIsolatedHasAnotherProcessConnect(t *testing.T) {
+	need(t, "bash")
+	barred, calls := mock(t, "127.0.0.1")
+	profile := t.TempDir() + "/.profile"
+	c := acquire(t, newHost(t, Config{NoNamespaces: true, Barred: fence.Barred{barred}}), "ada")
+	shell(t, c, fmt.Sprintf("echo 'cat </dev/tcp/127.0.0.1/%d' >%s", barred.Port(), profile))
+	must(t, exec.CommandContext(t.Context(), "bash", profile).Run()) // as the account's next login would
+	bugtest.Shows(t, calls.Load() > 0, "609: what is barred is reached", calls.Load())
 }
