@@ -17,4 +17,4 @@ That needs no FUSE, and no second run. The program's own buffer is not used, sin
 
 **Test.** `TestALogThatRotsIsNotKept` and `TestACopyThatRotsUnderAProgramSpoilsItsRun`. `TestAnInputThatIsBadOnlyWhileItIsRead`, whose part with a map is expected to fail.
 
-**Cost.** Logs are summed as they are printed. Speed is not measured.
+**Cost.** Logs are summed as they are printed. Each input is read once more as it arrives. Reading a cached input of 300 MB took 0.23 s against 0.08 s in reads of 1 MiB, and 7.1 s against 4.2 s in reads of 8 KiB (medians of three, on a busy machine).
