@@ -6,7 +6,7 @@
 
 **Cause.** Only whole generators were seeded anew.
 
-**Fix.** So are a bare sequence or bit generator that the source makes with no seed, and a `RandomState` after `.seed()`. A sequence that was spawned at home keeps its stream.
+**Fix.** A bare sequence keeps its entropy, and spawns other children in each job. Seeded anew are a bit generator that the source makes with no seed, and a `RandomState` after `.seed()`. A sequence that was spawned at home keeps its stream.
 
 **Test.** `test_so_do_the_parts_of_numpys`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** A shared folder is not sent, and whatever came back replaced what was at home.
 
-**Fix.** A result that would replace a shared file which its job had not seen is held back. The branch runs again with that file, one at a time for each file. If it then writes the same bytes, the file is one that branches replace, and the others' results are taken.
+**Fix.** A result that would replace a shared file which its job had not seen is held back. The branch runs again with that file, one at a time for each file. If it then writes the same bytes, the results of others that wrote those very bytes are taken.
 Refusing was rejected, since a branch that runs again rightly overwrites its own old file there. Watching for opens that append would miss other programs, and a file that is read and written anew.
 
 **Test.** `test_branches_may_add_to_a_file_of_their_shared_folder`, beside a local run.
 
-**Cost.** Such branches run twice, the second time in turn. So do branches that all overwrite one file with a time stamp in it.
+**Cost.** Such branches run twice, the second time in turn. So do branches that overwrite one file, each with other bytes.

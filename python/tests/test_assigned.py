@@ -6,7 +6,7 @@ import pickle
 import pytest
 from test_sending import RUN, SEND, python
 
-from tess import sending
+from tess import rootrandom, sending
 
 PACKAGE = """\
 import math, types
@@ -18,6 +18,9 @@ def set_scale(scale):
     _scale = float(scale)
 def set_option(name, value): setattr(options, name, value)
 def get_option(name): return getattr(options, name)
+def setup(path):
+    global _ready, CACHE
+    if not _ready: _ready, CACHE = True, path
 def set_up():
     global _ready
     if not _ready: math.ready = _ready = True
@@ -40,6 +43,7 @@ def both(folder, script):
         "from pkg import Schema, TABLE, options as o\nSchema.strict = False; TABLE.pop('a'); o.year = 2018",
         "def main():\n    from pkg import set_scale\n    set_scale(scale=2)\nmain()",
         "if False: pkg.CUT = pkg.none.at.all = 25; pkg.set_option('none', 1); pkg.set_none(1)",
+        "pkg.setup('/a')\nfn = lambda again=pkg.setup: (again('/a'), pkg.CACHE)",
         "pkg.set_up()\nfn = lambda: (vars(pkg)['set' + '_up'](), pkg.math.ready)",
         "def fn():\n    if not hasattr(pkg, 'done'): pkg.set_up(); pkg.done = 1\n    return pkg.math.ready\nfn()",
     ],
@@ -47,6 +51,12 @@ def both(folder, script):
 def test_a_job_has_what_the_script_has_set(tmp_path, script):
     expected, got = both(tmp_path, "import pkg\nfn = pkg.state\n" + script)
     assert got == expected and "Error" not in got
+
+
+def test_what_a_jobs_own_import_sets_is_left_alone(tmp_path):
+    (tmp_path / "home").mkdir()
+    (tmp_path / "home/mine.py").write_text("import os, pkg\nother = pkg\nother.CUT = os.getpid()\nfn = lambda: pkg.CUT")
+    assert len({*map(int, both(tmp_path, "from mine import fn"))}) == 2
 
 
 def test_secrets_and_paths_stay_at_home(tmp_path):
@@ -69,16 +79,22 @@ fn()"""
     assert len({*first[4:], *second[4:]}) == 10
 
 
+@pytest.mark.parametrize("word", ["Generate", "Declare", "Load"])
+def test_code_of_cpp_may_draw_from_the_shared_generator(word):
+    assert rootrandom.drawn_from([word]) == ["gRandom"]
+
+
 def test_so_do_the_parts_of_numpys(tmp_path):
     script = """\
 from numpy.random import PCG64, RandomState, SeedSequence, default_rng
 (old := RandomState()).seed()
-parts = SeedSequence(1), PCG64(2), SeedSequence().spawn(1)[0], SeedSequence(), PCG64()
-fn = lambda: " ".join(str(one.random()) for one in (*map(default_rng, parts), old))"""
+root, bits, kept = SeedSequence(), PCG64(), (SeedSequence(1), PCG64(2), SeedSequence().spawn(1)[0])
+parts = lambda: (*kept, [1, root.entropy], root.spawn(1)[0], bits)
+fn = lambda: " ".join(str(one.random()) for one in (*map(default_rng, parts()), old))"""
     home, first = (printed.split() for printed in both(tmp_path, script))
     second = python(tmp_path, RUN).split()
-    assert home[:3] == first[:3] == second[:3]
-    assert len({*first[3:], *second[3:]}) == 6
+    assert home[:4] == first[:4] == second[:4]
+    assert len({*first[4:], *second[4:]}) == 6
 
 
 def test_containers_of_cpp_go_to_a_job_and_come_back_whole(tmp_path):

@@ -1,6 +1,7 @@
 import concurrent.futures
 import json
 import os
+import random
 import signal
 import time
 from dataclasses import dataclass
@@ -164,6 +165,14 @@ def test_a_childs_copy_of_a_calls_memory_does_not_count_against_its_check(monkey
     monkeypatch.setattr("tess.rehearsal._MOST_SECONDS", 600)
     with tess.Executor(memory="1GB") as grid, pytest.raises(tess.TaskFailed, match="and 25 here"):
         grid.submit(large).result()
+
+
+def test_a_call_that_draws_is_judged_only_if_it_seeds_itself(monkeypatch):
+    monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
+    with tess.Executor() as grid:
+        free = grid.submit(lambda: int(random.random()) + getattr(json, "unsent", 0))
+        seeded = grid.submit(lambda: random.seed(1) or random.random() + getattr(json, "unsent", 0))
+    assert free.result() == 0 and "than here" in str(seeded.exception())
 
 
 def test_each_function_in_one_wrapper_is_judged_by_itself_and_not_by_its_time(monkeypatch):

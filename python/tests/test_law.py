@@ -127,8 +127,9 @@ class Appends(Size):
         return law.LocalDirectoryTarget("$STORE/all"), super().output()
     def run(self):
         (folder := self.output()[0]).touch()
-        with open(folder.abspath + "/yields", "a") as yields, open(folder.abspath + "/last", "w") as last:
-            yields.write(str(self.branch)), last.write(str(self.branch))
+        for name, mode in {"yields": "a", "anew": "a" if self.branch else "w"}.items():
+            with open(f"{folder.abspath}/{name}", mode) as file:
+                file.write(str(self.branch))
         self.output()[1].dump(1)
 
 class Plain(luigi.Task):
@@ -185,7 +186,7 @@ def law_run(tmp_path):
     def run(*arguments, **env):
         path = os.pathsep.join([str(tmp_path / "work"), *sys.path])
         env = os.environ | env | {"STORE": str(tmp_path / "store"), "PYTHONPATH": path, "LAW_HOME": str(tmp_path)}
-        command = [sys.executable, "-m", "law", "run", *arguments, "--local-scheduler"]
+        command = [sys.executable, "-m", "law", "run", *arguments, "--local-scheduler", "--no-lock"]
         return subprocess.run(command, cwd=tmp_path / "work", env=env, text=True, capture_output=True)
 
     return run
@@ -260,11 +261,12 @@ def test_a_branch_leaves_its_input_in_a_shared_folder_alone_and_needs_no_others_
 @pytest.mark.parametrize("workflow", ["local", "tess"])
 def test_branches_may_add_to_a_file_of_their_shared_folder(law_run, tmp_path, workflow):
     (folder := tmp_path / "store/all").mkdir(0o700, parents=True)
-    (folder / "yields").write_text("x")
+    for name in ("yields", "anew"):
+        (folder / name).write_text("x")
     done = law_run("tasks.Appends", f"--workflow={workflow}", "--offset=0", "--branches=0,1")
     assert done.returncode == 0, done.stderr
     assert sorted((folder / "yields").read_text()) == ["0", "1", "x"]
-    assert (folder / "last").read_text() in ("0", "1") and folder.stat().st_mode & 0o777 == 0o700
+    assert (folder / "anew").read_text() == "01" and folder.stat().st_mode & 0o777 == 0o700
 
 
 @pytest.mark.parametrize("workflow", ["local", "tess"])

@@ -228,6 +228,13 @@ def test_a_slow_range_is_searched_for_its_rare_events(join, said):
     assert found.startswith(said) and bool(found) == bool(said)
 
 
+def test_a_count_of_listed_events_runs_is_tried_until_a_range_has_two():
+    def fn(events):
+        return len(set(events.run[np.isin(events.event.to_numpy() % 10**4, [5, 500, 700])].tolist()))
+
+    assert "not a sum" in judge(fn, [[400, 400]])
+
+
 def test_plain_numbers_are_looked_at_though_objects_have_used_up_the_time():
     trials = trying.Trials(None)
     trials._spare_seconds = 0

@@ -96,6 +96,8 @@ def _globals_set_by(function: FunctionType) -> list[str]:
     named = {step.argval for step in steps if step.opname.endswith("_GLOBAL")} - (vars(builtins).keys() - values.keys())
     if function.__closure__ or any(step.opname == "IMPORT_NAME" for step in steps):
         return []
+    if any(step.opname == "LOAD_GLOBAL" and step.argval in stored for step in steps):  # it may act only once
+        return []
     is_simple = all(is_plain(values.get(name, ...)) for name in named)
     return [name for name in named if is_simple and (name in stored or not is_constant(values[name]))]
 
@@ -146,19 +148,26 @@ def made(own: dict[str, ModuleType], reach: Reach) -> list[Setting]:
     imports: dict[int, dict[str, str]] = {}  # a notebook's cells share theirs
     for (imported, _), names in sources:
         imports.setdefault(id(names), {}).update(imported)
-    found: list[Setting] = []
+    found: list[list[Setting]] = []  # each statement's go together or not at all
     for change, names in ((change, names) for (_, changes), names in sources for change in changes):
+        if not change.within and names.get("__name__") in own and names["__name__"] in reach.modules:
+            continue  # the job's import repeats it
         module, path = _place(change.dotted, imports[id(names)], names)
         # What sent code sets may be a flag, at which the job would skip setting a package up.
         if module.partition(".")[0] in used and path and change.within.isdisjoint(reach.functions):
             with suppress(Exception), warnings.catch_warnings(action="ignore"):  # if the statement has not run
                 if not change.is_call:
-                    found.append(Setting(module, path, _follow(sys.modules[module], path)))
+                    found.append([Setting(module, path, _follow(sys.modules[module], path))])
                 elif not called.issuperset(path):
-                    found += _of_call(module, path, change.fixed)
+                    found.append(list(_of_call(module, path, change.fixed)))
     spelled = " ".join([*sys.argv, *(text for text, _ in texts)]).lower() if found else ""
-    plain = {repr(one): one for one in found if is_plain(one.value) and _has_no_secret(one, spelled)}
-    return [plain[text] for text in sorted(plain) if len(text) < _MOST_CHARACTERS and not _STAYS_HOME.search(text)]
+
+    def may_go(one: Setting) -> bool:
+        is_fit = is_plain(one.value) and len(repr(one)) < _MOST_CHARACTERS and not _STAYS_HOME.search(repr(one))
+        return is_fit and _has_no_secret(one, spelled)
+
+    going = {repr(one): one for group in found if all(map(may_go, group)) for one in group}
+    return [going[text] for text in sorted(going)]
 
 
 def apply(settings: list[Setting]) -> None:

@@ -31,6 +31,11 @@ def _fresh(kind: type, bits: type) -> object:
     return kind(bits())
 
 
+def _spawning_anew(kind: type, entropy: int, pool_size: int) -> object:
+    """Return a SeedSequence that is the caller's, but whose next children no other job has."""
+    return kind(entropy, pool_size=pool_size, n_children_spawned=random.SystemRandom().getrandbits(31))
+
+
 def _refuse(what: str) -> NoReturn:
     raise pickle.PicklingError(f"{what}, so jobs may or may not be meant to draw alike: make it inside the function")
 
@@ -142,8 +147,10 @@ class Generators:
         if str(kind.__module__).startswith("numpy.random") and None in self._seeds(kind.__name__):
             sequence = getattr(value, "_seed_seq", value)  # of a bare bit generator, or a bare SeedSequence
             if _is_systems(entropy := getattr(sequence, "entropy", None)) and entropy not in self._seeds(kind.__name__):
-                is_unseeded = not sequence.spawn_key and (sequence is value or _is_from_its_seed(value))
-                return (kind, ()) if is_unseeded else None
+                if sequence is value:
+                    return None if value.spawn_key else (_spawning_anew, (kind, entropy, value.pool_size))
+                is_divided = sequence.spawn_key or self._seeds("jumped", "advance")  # by the user, among the jobs
+                return (kind, ()) if not is_divided and _is_from_its_seed(value) else None
         if kind.__name__ in ("Generator", "RandomState") and kind.__module__.startswith("numpy.random"):
             bits = value._bit_generator
             makers = ("default_rng", "SeedSequence", "RandomState", type(bits).__name__)

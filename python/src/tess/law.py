@@ -111,13 +111,15 @@ class _Runs:
     """Runs branches, and puts their outputs in place.
 
     A branch may have meant to add to a shared file that its job lacked. So it runs again with that file, while no other
-    does. If it then writes the same, branches are taken to replace that file.
+    does. If it then writes the same, other branches that have written those very bytes need not run again.
     """
 
     def __init__(self, grid: Executor, also: list[str], shared: set[str], folder: str) -> None:
         self._grid, self._also, self._shared, self._folder = grid, also, shared, Path(folder)
         self._waiting: dict[Any, set[str]] = {}  # by branch, the files that it is to be given
-        self._replaced, self._spared = set[str](), set[str]()  # the second by a branch that has found them there
+        self._steady = set[tuple[str, bytes]]()  # the files and digests that a branch has written whatever they held
+        self._spared = set[str]()  # by a branch that has found them there
+        self._written: dict[Any, dict[str, bytes]] = {}  # and the digests of what it has last written there
         self._runs = Counter[Any]()
 
     def run(self, branches: list[Any], ended: Callable[[Any, Exception | None], None]) -> None:
@@ -126,13 +128,13 @@ class _Runs:
             for future in as_completed(started):
                 branch, seen = started.pop(future)
                 self._settle(branch, functools.partial(self._take, branch, future, seen), ended)
-            for branch in [branch for branch, files in self._waiting.items() if files <= self._replaced]:
+            for branch in [branch for branch in self._waiting if self._written[branch].items() <= self._steady]:
                 self._settle(branch, functools.partial(self._put, branch, *self._earlier(branch)), ended)
             branches, taken = [], set[str]()
-            for branch, files in self._waiting.items():
+            for branch, files in sorted(self._waiting.items(), key=lambda pair: pair[0].branch):
                 if taken.isdisjoint(files):
                     branches.append(branch)
-                    taken |= files - self._replaced - self._spared
+                    taken |= files - self._spared
 
     def _start(self, branch: Any) -> tuple[Any, tuple[Any, dict[str, lawfiles.Stamp]]]:
         also = [*self._also, *sorted(self._waiting.get(branch, ()))]
@@ -156,15 +158,16 @@ class _Runs:
     def _take(self, branch: Any, future: Any, seen: dict[str, lawfiles.Stamp]) -> None:
         (packed, removed), outputs = future.result(), _local(branch.output())
         if given := self._waiting.get(branch, set()):
-            old, new = (lawfiles.contents(one, outputs, given) for one in (self._earlier(branch)[0], packed))
-            self._replaced.update(path for path, _ in old.items() & new.items())
+            old, new = self._written[branch], lawfiles.digests(packed, outputs, given)
+            self._steady |= old.items() & new.items()
             self._spared |= old.keys() - new.keys()
-        if not (unseen := lawfiles.overwritten(packed, outputs, self._shared, seen) - self._replaced):
+        if not (unseen := lawfiles.overwritten(packed, outputs, self._shared, seen)):
             return self._put(branch, packed, removed)
         if self._runs[branch] == _MOST_RUNS:
             raise UsageError(f"it would overwrite {min(unseen)}, which keeps changing: give each branch its own file")
         branch.logger.info("the branch may run again, since its job has written %s without having it", min(unseen))
         self._waiting[branch] = given | unseen
+        self._written[branch] = lawfiles.digests(packed, outputs, given | unseen)
         (self._folder / str(branch.branch)).write_bytes(pickle.dumps((packed, removed)))
 
     def _put(self, branch: Any, packed: bytes, removed: list[str]) -> None:

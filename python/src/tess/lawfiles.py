@@ -1,5 +1,6 @@
 """Carries a law branch's local targets to its job and back. A pack names each file by its target's number."""
 
+import hashlib
 import io
 import os
 import shutil
@@ -115,10 +116,11 @@ def overwritten(packed: bytes, paths: list[str], shared: Container[str], seen: d
     return {str(path) for name, path, top in there if path.stat().st_size and stamp(path, top) != seen.get(name)}
 
 
-def contents(packed: bytes, paths: list[str], wanted: Container[str]) -> dict[str, bytes]:
+def digests(packed: bytes, paths: list[str], wanted: Container[str]) -> dict[str, bytes]:
     with tarfile.open(fileobj=io.BytesIO(packed)) as archive:
         entries = {str(path_of(entry.name, paths)): entry for entry in archive if entry.isfile()}
-    return {path: packed[e.offset_data : e.offset_data + e.size] for path, e in entries.items() if path in wanted}
+    spans = {path: slice(e.offset_data, e.offset_data + e.size) for path, e in entries.items() if path in wanted}
+    return {path: hashlib.sha256(packed[span]).digest() for path, span in spans.items()}
 
 
 def remove(names: list[str], paths: list[str]) -> None:

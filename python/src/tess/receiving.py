@@ -170,7 +170,7 @@ def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Recei
     settings.apply(plan.settings)
     assigned.apply(plan.other_settings)
     for name in plan.root_generators:
-        with suppress(ImportError):  # which is an error only if the functions use it
+        with suppress(ImportError, AttributeError):  # which is an error only if the functions use it
             rootrandom.shared(name).SetSeed(0)
     _kept.append(subclasses)
     # What an import lacked counts if it may have shaped an object that was kept, or a package's settings.

@@ -4,7 +4,10 @@ A call may return anything, such as its machine's name, so a job's differing fro
 But if new processes here agree with the job, and the session does not, then it has something that was not sent.
 """
 
+import copy
+import importlib
 import os
+import random
 import subprocess
 import sys
 import tempfile
@@ -13,7 +16,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from tess import calls, comparing, forks, opened, parcel, results, sending
+from tess import calls, comparing, forks, opened, parcel, results, rootrandom, sending, witness
 from tess.sending import Sent
 
 _MOST_SECONDS, _MOST_BYTES = 5, 1 << 30  # that the job's call may have taken
@@ -41,6 +44,10 @@ def _differs(way: str, *sides: comparing.Flat) -> str | None:
     return comparing.difference(*({way: side[way]} if way in side else {} for side in sides))
 
 
+def _states(of_root: list[Any]) -> list[object]:
+    return [*witness.randomness(), *(copy.deepcopy(generator).Rndm() for generator in of_root)]
+
+
 def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
     def flat(pickled: bytes) -> comparing.Flat:
         return comparing.flatten(results.Reader(pickled, sent.classes).load()[0])
@@ -50,9 +57,16 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
             call.setup()
         return flat(results.dumps([call.fn()]))
 
-    def in_session() -> comparing.Flat:
+    def in_session() -> tuple[comparing.Flat, list[object]]:
+        """Also return where it has left the shared generators that it has used. As in a job, they are seeded anew."""
         forks.shield(offline=True)
-        return repeat()
+        shared = [rootrandom.shared(name) for name in sent.plan.root_generators]
+        random.seed()
+        importlib.import_module("numpy.random").seed()
+        for generator in shared:
+            generator.SetSeed(0)
+        before, answer = _states(shared), repeat()
+        return answer, [state for state in _states(shared) if state not in before]
 
     def reads() -> str:
         forks.shield(offline=True)
@@ -75,10 +89,12 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
         return ""
     if evidence.possible_lacks and (path := forks.run(reads, _PATIENCE)):
         return f"the job cannot see {path}, which the function reads here: put it in send="
-    theirs, ours = comparing.flatten(value), forks.run(in_session, _PATIENCE)
+    theirs, (ours, drawn) = comparing.flatten(value), forks.run(in_session, _PATIENCE)
     if comparing.have_same_numbers(theirs, ours):
         return ""
-    again = forks.run(in_session, _PATIENCE)
+    again, drawn_again = forks.run(in_session, _PATIENCE)
+    if drawn != drawn_again:  # so any answers may agree or differ by chance
+        return ""
     numbers = (way for way, leaf in theirs.items() if type(leaf) is not str)
     ways = {way for way in numbers if _differs(way, theirs, ours) and not _differs(way, ours, again)}
     for seed in "12":

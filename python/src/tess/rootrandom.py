@@ -10,7 +10,10 @@ from typing import Any
 
 _DRAWS = 1_000_000  # how far a generator is followed from a seed
 # The generators that all code shares, each with the words of code that may draw from it.
-_SHARED = {"gRandom": re.compile(r"Random|rndm"), "RooRandom": re.compile(r"RooRandom|RooMCStudy|RooStats|\bgenerate")}
+_SHARED = {
+    "gRandom": re.compile(r"Random|rndm|Generate|Declare|ProcessLine|Load|Macro|cppdef|load_library|\binclude\b"),
+    "RooRandom": re.compile(r"RooRandom|RooMCStudy|RooStats|\bgenerate"),
+}
 
 
 def is_generator(value: object) -> bool:

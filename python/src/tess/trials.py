@@ -153,6 +153,7 @@ class Trial:
         self._events, self._chunk = order.events, order.chunk
         self._are_few = len(self._events) < _FEWEST_ENTRIES  # so that they are repeated, and their order tells nothing
         self._identity: str | None = None  # the column by which the function drops repeated events
+        self._unsettled = set[str]()  # the ways that have passed for lack of events, and are to be tried again
         self._rare: Set[str] = set()  # the ways of the order's that the entries fill
         self._stunted_groups: list[tuple[Any, set[str]]] = []  # a few entries, and those of them that hardly grow there
 
@@ -179,7 +180,9 @@ class Trial:
         for way in found.keys() & self._times(np.arange(count)) if found else ():
             del found[way]
         path = repr(self._chunk.path)
-        return Outcome({way.replace(path, witness.ANY_FILE): what for way, what in found.items()}, failure, tried)
+        return Outcome(
+            {way.replace(path, witness.ANY_FILE): what for way, what in found.items()}, failure, tried - self._unsettled
+        )
 
     def _widened(self, entries: Any, lacking: Set[str]) -> Any:
         everything = np.arange(len(self._events))
@@ -321,12 +324,13 @@ class Trial:
                 self._events = events
             picked |= {way for way in spots.keys() & other.keys() if not other[way].flat[spots[way]].any()}
         counts = {way for way in picked if (whole[way].flat[spots[way]] == 1).all()}
-        for seed in range(8):
-            if picked - counts:
-                halves = np.array_split(np.random.default_rng(seed).permutation(entries), 2)
-                parts = [_numbers(self._call(np.sort(half))) for half in halves]
-                counts |= {way for way in picked if _is_sum(way, spots[way], whole, *parts)}
-        return counts
+        for seed in range(8) if picked else ():
+            halves = np.array_split(np.random.default_rng(seed).permutation(entries), 2)
+            left, right = (_numbers(self._call(np.sort(half))) for half in halves)
+            picked = {way for way in picked if np.array_equal(left.get(way, 0) + right.get(way, 0), whole[way])}
+            counts |= {way for way in picked if _is_sum(way, spots[way], whole, left, right)}
+        self._unsettled |= counts & picked
+        return counts & picked
 
     def _halves(self, entries: Any, unfilled: set[str]) -> Iterator[Any]:
         """Yield both halves, and then others that fill what is still `unfilled`, as a spread of two events may be."""
