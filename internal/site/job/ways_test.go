@@ -129,7 +129,8 @@ os.write(1, f.read(0, 99, timeout=int(sys.argv[2]))[1]); os.write(2, b"over"); t
 			run("600", &late{machine: m, by: 3 * time.Second}, time.Hour, Options{}).gives(map[string]string{"stdout": "10\n"})
 			reading, over := context.WithCancel(t.Context())
 			defer over()
-			run("5", withheld{m, reading}, 0, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
+			warms := func(bool) { over() } // a run that a freeze has spoilt is ended before it can say so
+			run("5", withheld{m, reading}, 0, Options{Fetching: warms, Stderr: local.WriterFunc(func(p []byte) (int, error) {
 				if strings.Contains(string(p), "over") {
 					over()
 				}
