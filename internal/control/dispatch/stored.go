@@ -16,8 +16,9 @@ func (b *backlog) withStores(u schedule.Job) schedule.Job {
 		return u
 	}
 	for i := range u.Inputs {
-		f, err := catalog.File(b.db, u.Inputs[i].File)
-		if b.chained[u.ID.Task] = err == nil && f.GetObject() != ""; !b.chained[u.ID.Task] { // whoever needs the file reports an error
+		f, err := catalog.File(b.db, u.Inputs[i].File) // whoever needs the file reports an error
+		// A chained job may have the archive's files after its own, by --with.
+		if b.chained[u.ID.Task] = b.chained[u.ID.Task] || err == nil && f.GetObject() != ""; !b.chained[u.ID.Task] {
 			break
 		}
 		if regions := f.GetRegions(); len(regions) > 0 && slices.Contains(b.storeless, regions[0]) {
