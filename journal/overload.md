@@ -86,3 +86,22 @@ When a job had been replaced for a silence that its pilot proved to have lived t
 | With | 38 and 47 | 308 and 339 |
 
 That shows no gain, so it is not in the product. It can help only from a job's second loss, and so short a trial has few of those. About a quarter of the lost attempts had been started by relays that heard no leader, and no attempt so far has held those back.
+
+## What ends the leases, and what that costs
+
+The same replay was held to two cores for 100 s, which other work shared. Each row is one run. The third and fourth ran at the same time, on a later build.
+
+| Build | Jobs committed | Programs run | Attempts lost to silence |
+|---|---|---|---|
+| Unchanged | 22 | 154 | 341 |
+| Leader and relays wait 30 times as long | 55 | 184 | 22 |
+| Unchanged | 27 | 149 | 244 |
+| The leader waits up to 15 leases more while a quarter of requests come late | 5 | 156 | 120 |
+
+In the first run one leader served throughout, so elections did not end the leases. They ended in waves, under pilots that lived. A sleeping thread woke 0.7 s late at p99, against a lease of 2 s, and each request passes through several processes.
+Pilots logged 118 times that a relay's answer was overdue, and 169 times that the relays heard no leader.
+
+The second row bounds what any rule about leases could gain. With almost no attempt lost, under 4% of the jobs committed, and hardly more programs ran.
+Over that whole run, warming included, the servers used 156 s of processor time and the pilots 80 s. So the servers' own work seems to fill most of the two cores. What they spend it on was not profiled, and is the next thing to look at.
+
+The last row's code is in [overload-strain.patch](overload-strain.patch). It shows no gain, so it is not in the product. Its report lacks a third of the jobs, and its history has 18 successful attempts, against 32 in the row before.
