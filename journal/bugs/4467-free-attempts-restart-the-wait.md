@@ -11,4 +11,4 @@ Keeping the queue's timer running would not do: the job is bound again at once, 
 
 **Test.** `retry.TestAJobWhoseOnlyMachineNeverStartsItFailsAtMaxWait`. It replaces an expected failure that drove the queue without a leader.
 
-**Cost.** The wait counts from the end of the first such attempt, which may itself have lasted `max_wait`.
+**Cost.** The wait counts from the end of the first such attempt, which may itself have lasted `max_wait`. The time between two attempts counts for a quarter of `max_wait` at most, since the clock may have jumped.

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -21,6 +22,9 @@ func TestAJobThatNeedsThriceItsTimeOutlivesAMachineThatHangs(t *testing.T) {
 	hanging.endWith(hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME) // with enough
 	if j := g.job(task); j.State == queue.Failed {
 		t.Fatal("it fails, and never had enough time on the sound machine")
+	}
+	if why := g.job(task).Earlier[2].GetAttempt().GetReason(); !strings.Contains(why, "it had that long here") {
+		t.Errorf("it ran out of time on both machines, but is told %q", why)
 	}
 	last := sound.take()
 	if raises := g.job(task).History.GetTimeRaises(); raises != 2 {

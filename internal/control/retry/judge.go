@@ -41,7 +41,11 @@ func Doubtful(r *api.Report) bool {
 func (p *Past) Judge(r *api.Report) *api.Report {
 	switch c := CauseOf(r); {
 	case c == api.Cause_CAUSE_OUT_OF_TIME && p.spares(r):
-		r = Recast(r, api.Cause_CAUSE_SPARED, fmt.Sprintf("%.200s%s", r.GetReason(), spared06))
+		why := spared06
+		if p.ranOutElsewhere(p.attempt(r.GetId())) {
+			why = "; it had that long here" + spared06
+		}
+		r = Recast(r, api.Cause_CAUSE_SPARED, fmt.Sprintf("%.200s%s", r.GetReason(), why))
 		r.Usage = cmp.Or(r.GetUsage(), &api.Usage{})
 		r.Usage.FailedEnd = r.GetUsage().GetNextStep() + 1
 	case c == api.Cause_CAUSE_PROGRAM && p.Returned && p.ReturnLeases() > 0 && p.failedAtSite(p.attempt(r.GetId())):
@@ -61,14 +65,18 @@ func (p *Past) Outwaited(r *api.Report, maxWait float64) *api.Report {
 	if here == nil || maxWait <= 0 || !ranNothing(r) {
 		return r
 	}
+	const leastGaps = 4 // so that no outage, hold or jump of the clock can make up the wait
+	waited, next := r.GetUsage().GetWallS(), here
 	for _, a := range slices.Backward(p.Own) {
-		switch {
-		case a.GetId().Key() == here.GetId().Key():
-		case !ranNothing(a) || a.GetSite() != here.GetSite() || a.GetHost() != here.GetHost():
-			return r
-		case float64(here.GetStartedMs()-a.GetEndedMs())/1000+r.GetUsage().GetWallS() >= maxWait:
+		if a.GetId().Key() == here.GetId().Key() {
+			continue
+		} else if !ranNothing(a) || a.GetSite() != here.GetSite() || a.GetHost() != here.GetHost() {
+			break
+		}
+		if waited += min(max(float64(next.GetStartedMs()-a.GetEndedMs())/1000, 0), maxWait/leastGaps); waited >= maxWait {
 			return Recast(r, api.Cause_CAUSE_INPUT_UNAVAILABLE, fmt.Sprintf("%.900s; no other machine has taken the job within max_wait", r.GetReason()))
 		}
+		waited, next = waited+a.GetUsage().GetWallS(), a
 	}
 	return r
 }
@@ -78,6 +86,11 @@ func ranNothing(e Ending) bool {
 	const idle = 20 // as for a pilot that watches its mounts
 	u := e.GetUsage()
 	return CauseOf(e) == api.Cause_CAUSE_MACHINE && u.GetSaves() == 0 && u.GetCpuS() <= u.GetWallS()/idle
+}
+
+func (p *Past) ranOutElsewhere(here *api.Attempt) bool {
+	elsewhere := p.apartFrom(here)
+	return slices.ContainsFunc(p.Job, func(a *api.Attempt) bool { return CauseOf(a) == api.Cause_CAUSE_OUT_OF_TIME && elsewhere(a) })
 }
 
 func (p *Past) failedAtSite(here *api.Attempt) bool {

@@ -14,19 +14,20 @@ func TestAJobWhoseOnlyMachineNeverStartsItFailsAtMaxWait(t *testing.T) {
 	}{
 		"it never starts":         {func(_, _, _ *api.Attempt) {}, true},
 		"it has time left":        {func(_, _, live *api.Attempt) { live.StartedMs = 6 * day * 1000 }, false},
+		"the clock has jumped":    {func(first, _, live *api.Attempt) { first.EndedMs, live.StartedMs = 2*day*1000, 90*day*1000 }, false},
 		"there is another host":   {func(_, second, _ *api.Attempt) { second.Host = "b" }, false},
 		"it has run meanwhile":    {func(_, second, _ *api.Attempt) { second.Usage = &api.Usage{WallS: 60, CpuS: 50} }, false},
-		"its first run took days": {func(first, _, _ *api.Attempt) { first.EndedMs = 4 * day * 1000 }, false},
+		"its first run took days": {func(first, _, _ *api.Attempt) { first.EndedMs = 2 * day * 1000 }, false},
 	} {
 		var all []*api.Attempt
-		for i := range int64(3) {
+		for i := range int64(5) {
 			all = append(all, &api.Attempt{
-				Id: &api.AttemptID{Attempt: uint32(i + 1)}, Host: "a", StartedMs: 5 * day * 1000 * i, EndedMs: 5 * day * 1000 * i,
+				Id: &api.AttemptID{Attempt: uint32(i + 1)}, Host: "a", StartedMs: 2 * day * 1000 * i, EndedMs: 2 * day * 1000 * i,
 				Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Cause: api.Cause_CAUSE_MACHINE,
 			})
 		}
-		c.change(all[0], all[1], all[2])
-		r := Recast(&api.Report{Id: all[2].GetId()}, api.Cause_CAUSE_MACHINE, "a file system of this machine does not answer")
+		c.change(all[0], all[1], all[4])
+		r := Recast(&api.Report{Id: all[4].GetId()}, api.Cause_CAUSE_MACHINE, "a file system of this machine does not answer")
 		if got := (&Past{Own: all, Job: all}).Outwaited(r, maxWait); !Doubtful(r) || (ruleOf(got).job == theJob) != c.fails {
 			t.Errorf("%s: it logs %v", name, got)
 		}

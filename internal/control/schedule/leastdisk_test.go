@@ -11,7 +11,7 @@ func TestAJobThatMayDoWithLessDiskGetsAllOfTheLargestMachines(t *testing.T) {
 		var got int64
 		for range 5 {
 			for _, b := range g.match() {
-				got = b.Resources.Disk
+				got = b.Disk
 			}
 			g.Advance(g.state.Now + lease)
 		}
