@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -272,8 +271,8 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 			return g.Run(strings.Fields("submit --files-per-job 1 " + options + " {input}")...)
 		}
 		const resident = `echo >"$TESS_ASK"; read job rest <"$TESS_STEP"; echo $job`
-		// The number before it is that of whichever job ran the step.
-		numbered := regexp.MustCompile(`^[012]:`)
+		// The number before it is that of the job which ran the step.
+		numbered := func(a, b, c string) []string { return []string{a + api.Withheld, b + api.Withheld, c + api.Withheld} }
 		withheld := slices.Repeat([]string{api.Withheld}, 3)
 		for _, c := range []struct {
 			script, first, options string
@@ -282,17 +281,14 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 			{"echo $TESS_JOB", "--reuse", "--send toy -- sh toy/run", []string{"0", "1", "2"}},
 			{"echo task$TESS_TASK", "--reuse", "--send toy -- sh toy/run", []string{"T", "T", "T"}},
 			{resident, "--reuse", "--stay-up --send toy -- sh toy/run", []string{"0", "1", "2"}},
-			{`printenv TESS_""JOB`, "--reuse", "--send toy -- sh toy/run", withheld},
+			{`printenv TESS_""JOB`, "--reuse", "--send toy -- sh toy/run", numbered("0:", "0:", "1:")},
 			{`printenv TESS_""TASK`, "--reuse", "--send toy -- sh toy/run", withheld},
-			{`printenv TESS""_JOB`, "", "--send toy -- sh toy/run", withheld},
+			{`printenv TESS""_JOB`, "", "--send toy -- sh toy/run", numbered("0:", "1:", "2:")},
 			{"printenv $NAME", "--reuse", "--env NAME=TESS_JOB --send toy -- sh toy/run", []string{"0", "1", "2"}},
 		} {
 			g.Write(g.Work, "toy/run", []byte(c.script))
 			g.Run("wait", submit(c.first+" --dataset shifts@1 "+c.options))
 			got := printed(submit("--reuse --dataset shifts "+c.options), 3)
-			for i := range got {
-				got[i] = numbered.ReplaceAllString(got[i], "")
-			}
 			if !slices.Equal(got, c.want) {
 				t.Errorf("%s printed %q, want %q", c.script, got, c.want)
 			}

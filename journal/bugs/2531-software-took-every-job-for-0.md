@@ -17,4 +17,4 @@ The pilot searches those of the site's files that a run has opened, but for file
 **Cost.** A pilot reads each such file of the site's once. Adding software reads it once more. Tasks with an image, or with software that an earlier release added, reuse less when their files fall into other jobs.
 
 **Narrowed.** The withheld text now begins with the number, as in `3:withheld:--reuse`. So `atoi` gets it, and stricter readers fail as before. What is left is that a later task may reuse such a step in a job of another number, and that a program which stays up gets no number.
-The end-to-end test of withheld variables now passes over that prefix.
+The end-to-end test of withheld variables now demands the number of the job that ran each step.

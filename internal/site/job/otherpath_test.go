@@ -35,3 +35,15 @@ func TestSoftwareHasBothItsPathsWhateverTheSiteShowsOfThem(t *testing.T) {
 		}
 	}
 }
+
+func TestSoftwareDoesNotCoverTheVersionToWhichItsLinkHasMoved(t *testing.T) {
+	site := t.TempDir()
+	must(t, cmp.Or(os.Mkdir(site+"/1.3", 0o755), os.Symlink("1.3", site+"/current"), os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
+	m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	b := shell("cat $1/1.3/f", site)
+	b.Software = &api.Shown{Path: site + "/1.2", OtherPath: site + "/current", Tree: m.tree(map[string]string{"f": "1.2"})}
+	m.run(b).ends(machineAtFault, "now leads elsewhere")
+}

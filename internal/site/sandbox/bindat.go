@@ -33,9 +33,26 @@ func bindAll(plan []mount, who identity, folders map[string]string) (_ []mount, 
 		if slices.ContainsFunc(slices.Collect(maps.Keys(bound)), func(other string) bool { return within(target, other) || within(other, target) }) {
 			return nil, nil, fmt.Errorf("cannot show software at %s: on this machine that overlaps its other folder", at)
 		}
+		for other, folder := range bound {
+			if folder == folders[at] && (strays(target, other, paths) || strays(other, target, paths)) {
+				return nil, nil, fmt.Errorf("cannot show software at both %s and %s: a link that led to it now leads elsewhere, so add it again", other, target)
+			}
+		}
 		bound[target] = folders[at]
 	}
 	return plan, paths, nil
+}
+
+// strays reports whether a link has led one of some software's paths to a folder that is not its other one, such as a later version's.
+func strays(target, other string, paths []string) bool {
+	here, err := os.Stat(target)
+	if err != nil || slices.Contains(paths, target) {
+		return false
+	}
+	if there, err := os.Stat(other); err == nil {
+		return !os.SameFile(here, there)
+	}
+	return filepath.Base(target) != filepath.Base(other)
 }
 
 // bindAt adds to a plan a folder that is shown at a path of a user's choosing, in place of whatever is there.

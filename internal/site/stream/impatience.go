@@ -1,9 +1,9 @@
 package stream
 
 import (
-	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/tess/internal/site/trace"
@@ -19,9 +19,10 @@ type impatience struct {
 	stalled time.Time // the end of the last response that was
 	left    time.Time // when a response last waited during which a process had exited
 
-	timedOut time.Time // when a process last said that it had
-	dropped  time.Time // when a response was last left that nothing had held up
-	reason   error     // for that one
+	timedOut time.Time          // when a process last said that it had
+	dropped  time.Time          // when a response was last left that nothing had held up
+	last     *response          // that one
+	cut      map[*response]bool // those that were left at a timeout, and have not been read again
 }
 
 func (i *impatience) begin(count func() [trace.Kinds]int) {
@@ -39,8 +40,8 @@ func (r *run) noteImpatience() {
 	if came(trace.TimedOut) {
 		i.timedOut = i.looked
 	}
-	if i.reason != nil && i.timedOut.Sub(i.dropped).Abs() < readTime { // so it has not left as head does, with enough
-		r.left = cmp.Or(r.left, i.reason)
+	if i.last != nil && i.timedOut.Sub(i.dropped).Abs() < readTime { // so it has not left as head does, with enough
+		i.cut[i.last], i.last = true, nil
 	}
 	for resp := range r.open {
 		if !resp.waiting.IsZero() && (resp.outwaited || came(trace.Exited) && resp.waiting.Before(since)) {
@@ -53,6 +54,25 @@ func (r *run) noteImpatience() {
 	if since.Sub(i.stalled) < readTime || slices.ContainsFunc(slices.Collect(maps.Keys(r.open)), (*response).stalled) {
 		r.spoil()
 	}
+}
+
+// readAgain follows a response that was taken. It makes up for one that was left if it repeats that, or goes to the input's end.
+func (i *impatience) readAgain(taken *response) {
+	covers := func(left *response, _ bool) bool {
+		a := taken.asked
+		return taken.bytes > 0 && a.input == left.asked.input && (a == left.asked || a.ranges == "" || strings.HasSuffix(a.ranges, "-"))
+	}
+	if maps.DeleteFunc(i.cut, covers); i.last != nil && covers(i.last, true) {
+		i.last = nil
+	}
+}
+
+// ownFault is the error for a read that the program must not have left, and has. It needs r.mu.
+func (r *run) ownFault() error {
+	for resp := range r.impatience.cut {
+		return resp.leftError()
+	}
+	return r.left
 }
 
 // endsWait comes before a wait's bytes are given, so that what has happened during it is told from what follows. It needs run.mu.

@@ -57,6 +57,7 @@ func newRun(ctx context.Context, s *Session, failed func(error)) *run {
 		open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now(), freezeSlack: s.server.FreezeSlack,
 		extents: extents{ctx: ctx, source: s.source, buffers: &s.server.buffers, turns: make(chan struct{}, fetchers), byInput: map[*api.Input][]*extent{}},
 	}
+	r.impatience.cut = map[*response]bool{}
 	r.impatience.begin(s.Events)
 	go func() {
 		ticker := time.NewTicker(tick)
@@ -161,11 +162,12 @@ func (r *run) judge(resp *response, taken bool) {
 	case r.prompt && (resp.late() || r.delayed()):
 		r.spoil()
 	case taken:
+		r.impatience.readAgain(resp)
 		if resp.asked.ranges != "" && resp.began.After(r.dropped[resp.asked].Add(-patience)) {
 			delete(r.dropped, resp.asked)
 		}
 	case !resp.held():
-		r.impatience.dropped, r.impatience.reason = time.Now(), resp.leftError()
+		r.impatience.dropped, r.impatience.last = time.Now(), resp
 		if r.whole {
 			r.left = cmp.Or(r.left, resp.leftError())
 		}
@@ -228,7 +230,7 @@ func (d *Doubts) Cleared() (bool, error) {
 	if len(d.offsets) > 0 { // one of them may yet be the grid's fault
 		return false, nil
 	}
-	return r.left == nil, r.left
+	return r.ownFault() == nil, r.ownFault()
 }
 
 // list reports false while requests that came during a freeze may still be queued.
@@ -241,7 +243,7 @@ func (d *Doubts) list() bool {
 	}
 	r.noteImpatience()
 	d.offsets = map[*response]int64{}
-	d.whole = r.whole || time.Since(r.impatience.timedOut) < readTime
+	d.whole = r.whole || len(r.impatience.cut) > 0 || time.Since(r.impatience.timedOut) < readTime
 	for resp := range r.open {
 		if _, again := r.dropped[resp.asked]; again || d.whole || resp.held() {
 			d.offsets[resp] = resp.conn.sent()
@@ -294,7 +296,7 @@ func (d *Doubts) blame() error {
 		left = resp.leftError()
 	}
 	if left != nil && !d.run.whole && len(d.run.dropped) == 0 { // it is still open, so no process that has timed out was reading it
-		return d.run.left
+		return d.run.ownFault()
 	}
 	return cmp.Or(left, ErrGaveUp)
 }
