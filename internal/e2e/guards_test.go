@@ -35,7 +35,7 @@ func guards(t *testing.T) map[string]guard {
 		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"), "Software": central("user admin"),
 		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Replicas": central("origin"), "Custody.Tombstones": central("store"), "Custody.DropCopies": central("store"),
 		"Releases": central("admin"), "Releases.ForSite": central("site"), "Releases.FindBuild": central("relay"),
-		"Outputs": central("user admin"), "Outputs.Whereabouts": central("store"),
+		"Secrets": central("user admin"), "Outputs": central("user admin"), "Outputs.Whereabouts": central("store"),
 		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"), "Copies": central("user admin"),
 		"Dispatch": central("relay"), "Stocks": central("relay"), "Warmth": central("cache"), "Custody.Ended": central("store cache"),
 		"Relay": {"r0-relay-0", auth.Relay, "pilot"}, "Handouts": {"r0-relay-0", auth.Relay, "cache"}, "Archive": {"origin-0", auth.Data, "matchmaker"},
