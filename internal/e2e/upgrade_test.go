@@ -277,7 +277,8 @@ func testOldPeers(t *testing.T, old string) {
 		p := now.Process(named(now, role)[0])
 		now.Kill(p.Name)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		out, err := exec.CommandContext(ctx, old, p.Argv[1:]...).CombinedOutput()
+		args := slices.DeleteFunc(slices.Clone(p.Argv[1:]), func(arg string) bool { return arg == "--allow-unguarded" }) // which it lacks
+		out, err := exec.CommandContext(ctx, old, args...).CombinedOutput()
 		if ctx.Err() != nil || !strings.Contains(string(out), want) {
 			t.Errorf("an old %s ended with %v, and said:\n%s", role, err, out)
 		}
