@@ -11,4 +11,4 @@ So a merge that has run out of disk, and has fitted no machine for a lease, gets
 
 **Test.** `TestAJobThatMayDoWithLessDiskGetsAllOfTheLargestMachines`.
 
-**Cost.** It may use its last try there, where it would have waited for a larger pilot of which tess knew nothing.
+**Cost.** It may run there in vain, which [costs no try](4760-smaller-machine-takes-last-try.md).

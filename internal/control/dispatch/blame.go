@@ -21,6 +21,9 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	if why != "" && (o == api.Outcome_OUTCOME_SYSTEM_FAULT || o == api.Outcome_OUTCOME_RECLAIMED) {
 		return retry.Recast(report, api.Cause_CAUSE_PROGRAM, why+": split the work into more jobs")
 	}
+	if o == api.Outcome_OUTCOME_OUT_OF_DISK && r.hadLessDisk(a) {
+		return retry.Recast(report, api.Cause_CAUSE_STOPPED, "it ran out of all the disk that its machine had, so it keeps its try for a larger one")
+	}
 	if a.moved && retry.CauseOf(report) == api.Cause_CAUSE_STOPPED {
 		return retry.Recast(report, api.Cause_CAUSE_STOPPED, "it was moved, since it should end sooner on another machine")
 	}
@@ -31,6 +34,21 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 		}
 	}
 	return report
+}
+
+// hadLessDisk reports whether a is a merge that was given less disk than it asks for, since no machine had more.
+func (r *reconciler) hadLessDisk(a *attempt) bool {
+	j := r.job(a.id.JobID)
+	if j == nil {
+		return false
+	}
+	p := j.Piece(a.id.Piece, a.end)
+	for _, run := range p.Earlier {
+		if had := run.GetResources().GetDiskBytes(); p.Merges() && had > 0 && attemptID(run.GetAttempt().GetId()) == a.id {
+			return had < p.Needs.GetResources().GetDiskBytes()+p.Room
+		}
+	}
+	return false
 }
 
 // judge counts an ended attempt for or against its pilot, and against those whose failures it has disproved.

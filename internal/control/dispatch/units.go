@@ -76,13 +76,21 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	}
 	if p.Merges() {
 		u.Resume = nearParts(j)
-		for _, run := range p.Earlier {
-			if had := run.GetResources().GetDiskBytes(); run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_OUT_OF_DISK {
-				u.LeastDisk = had + had/4 // what it asks for now is only a guess
-			}
-		}
+		u.LeastDisk = leastDisk(p.Earlier, u.Needs.Disk)
 	}
 	return u
+}
+
+// leastDisk is what is worth a try for a merge that has run out of disk, since what it asks for now is only a guess.
+func leastDisk(runs []*queue.Run, asks int64) (least int64) {
+	for _, run := range runs {
+		had, outcome := run.GetResources().GetDiskBytes(), run.GetAttempt().GetOutcome()
+		tried := outcome == api.Outcome_OUTCOME_STOPPED && least > 0 && had < asks // see hadLessDisk
+		if outcome == api.Outcome_OUTCOME_OUT_OF_DISK || tried {
+			least = had + had/4
+		}
+	}
+	return least
 }
 
 // withSeconds puts each input's friends after it, and last what every step reads.
