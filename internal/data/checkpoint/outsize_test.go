@@ -46,3 +46,18 @@ func TestASaveOfTwoFifthsOfAStoreIsKeptAndReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoAttemptsOutsizeSavesDoNotKeepOverHalfOfAStore(t *testing.T) {
+	space := Space(func() (int64, int64) { return 0, 10 * limit })
+	v := newSaveDir(t.TempDir(), limit, space)
+	v.spare = space.spare
+	v.mu.Lock()
+	for attempt := range uint32(2) {
+		v.count(4*limit, +1)
+		v.add(&saved{Version: Version{Attempt: attempt + 1}, on: v.home, size: 4 * limit})
+	}
+	v.unlock()
+	if kept := v.versions(job{}); len(kept) != 1 || kept[0].Attempt != 2 {
+		t.Errorf("it keeps %v", kept)
+	}
+}

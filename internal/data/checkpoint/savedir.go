@@ -27,6 +27,8 @@ const (
 	keptAttempts = 3
 	// mostJobs bounds the memory and the files that tiny saves take.
 	mostJobs = 250_000
+	// spareLimits is an empty store's spare room, in limits.
+	spareLimits = 9
 )
 
 var (
@@ -251,7 +253,6 @@ func (v *saveDir) mostOutsize(j job, spare int64) int64 {
 		replaced = all[len(all)-1].size
 	}
 	// The room that is measured on a disk is less by the saves, and that under a --size is not.
-	const spareLimits = 9 // in an empty store
 	return min(spare, min((spare-v.outsize)/2, spareLimits*v.limit/2-v.outsize)+replaced)
 }
 
@@ -323,6 +324,10 @@ func (v *saveDir) add(s *saved) {
 	all = v.jobs[s.job]
 	for _, o := range all[:len(all)-1] {
 		o.moveTo(&v.outdone)
+	}
+	// mostOutsize has counted an earlier attempt's save as replaced.
+	for v.outsize > spareLimits*v.limit/2 && len(v.jobs[s.job]) > 1 && v.jobs[s.job][0].size > v.limit/2 && !s.unproved {
+		v.remove(v.jobs[s.job][0])
 	}
 }
 
