@@ -37,6 +37,24 @@ Three more then had `196a37fc`, which holds those fixes, for about 45 minutes. A
 The first three rows fell from 42 finds to 33, and from six of rank 1 to one. Fixes still cause about half of what their testers find.
 The core's tester used the earlier checkers, and wrote none. Their one alarm was the checker's own fault: a held merge's root shows as queued until its parts are done, and is then held before it can run.
 
+A third three had `bf86acd5` for about 50 minutes. The others had the fixes that followed, for 10 to 30 minutes.
+
+| Part | Bugs | Rank 1 | Rank 2 | Rank 3 | Caused by a fix |
+|---|---|---|---|---|---|
+| The core, with a checked record | 4620 to 4627 | 1 | 3 | 4 | |
+| Clients and connectors | 4640 to 4648 | 2 | 6 | 1 | Not tried on 0.7.0 |
+| Operators' tools, and earlier mends | 4660 to 4671 | 0 | 12 | 0 | 2 |
+| Fixes to stores and deliveries | 4680 to 4686 | 0 | 4 | 3 | 3 |
+| Fixes to the log and to budgets | 4695 to 4701 | 0 | 3 | 4 | 2 |
+| Fixes to analyses | 4715 to 4721 | 1 | 5 | 1 | 5 |
+| Fixes to pilots | 4730 to 4737 | 0 | 4 | 4 | 8 |
+| Fixes to access | 4745 | 0 | 0 | 1 | 1 |
+| Fixes to saves and dispatch | 4760, 4761 | 0 | 2 | 0 | 2 |
+
+The first three rows fell from 33 finds to 29, but those of rank 1 rose from one to three. Fixes caused two thirds of what their testers found.
+The core's tester wrote a checker of its own. In 56 runs of 20,753 jobs in all, that found no broken promise, and caught the seven faults that were planted in each record. It does not judge P4, P6, deliveries or quotas.
+All of that tester's finds came from reading the code.
+
 ## What the fixes cost
 
 `taskset -c 0-11 tessbench jobs --jobs 10000` ran on a quiet machine of 32 AMD EPYC cores, on 0.7.0 and on `21acfa5d` in turn.
