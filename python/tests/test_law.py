@@ -127,7 +127,7 @@ class Appends(Size):
         return law.LocalDirectoryTarget("$STORE/all"), super().output()
     def run(self):
         (folder := self.output()[0]).touch()
-        for name, mode in {"yields": "a", "anew": "a" if self.branch else "w"}.items():
+        for name, mode in {"yields": "a", "last": "w", "anew": "a" if self.branch else "w"}.items():
             with open(f"{folder.abspath}/{name}", mode) as file:
                 file.write(str(self.branch))
         self.output()[1].dump(1)
@@ -266,6 +266,7 @@ def test_branches_may_add_to_a_file_of_their_shared_folder(law_run, tmp_path, wo
     done = law_run("tasks.Appends", f"--workflow={workflow}", "--offset=0", "--branches=0,1")
     assert done.returncode == 0, done.stderr
     assert sorted((folder / "yields").read_text()) == ["0", "1", "x"]
+    assert (folder / "last").read_text() in ("0", "1")
     assert (folder / "anew").read_text() == "01" and folder.stat().st_mode & 0o777 == 0o700
 
 
