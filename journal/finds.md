@@ -68,3 +68,13 @@ A second comparison, with `bf86acd5`, gave 1,448, 1,623 and 1,568 jobs a second 
 
 In the table the medians are equal. In the worst run every role was slower, and the machine waited longest for its host's cores.
 These jobs send no files and save nothing, so they show neither the new checksums nor the new syncs. Those, and a night, have not been measured.
+
+A third comparison, with `dd5a7b29`, also ran `tessbench cache serve --data 1GiB --duration 1s --servers tess`.
+
+| | 0.7.0 | With the fixes |
+|---|---|---|
+| Trivial jobs a second | 1,436; 1,380; 1,751 | 1,561; 1,538; 1,719 |
+| Whole files from a cache, in GB/s | 4.57; 4.55; 5.37 | 2.44; 2.49; 3.20 |
+| Ranges of 64 KiB, in GB/s | 2.25; 2.64; 2.83 | 1.79; 1.99; 2.08 |
+
+The caches' loss fits the fix of 3412, which encrypts each reply again.

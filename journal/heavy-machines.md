@@ -71,3 +71,5 @@ Kills stand in for power cuts, and cannot show a missing sync. The first run was
 All 1,772 sound jobs committed, at 1.53 times the bound, and the checker found no violation of P1 to P5. **Its verdict was still a failure,** for one job under P6.
 That job had finished behind the cut. Its region's servers were killed 4 s after the cut, and were back 8 s later. The leader stopped the attempt that had started afresh elsewhere only 19 s after that, where the checker allows five leases of 3 s from the end of the cut.
 That attempt had computed for 1.3 s, and the job then went on from its furthest save. The cause of the delay was not traced. It looks like [4301](bugs/4301-further-save-not-awaited.md).
+
+The same folder ran once more on `9397dc06`, which has the fix of 4301. **It passed the checker,** with 1,772 jobs committed at 1.72 times the bound, beside other work.
