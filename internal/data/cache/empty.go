@@ -32,7 +32,7 @@ func (c *Cache) serveEmpty(ctx context.Context, entry *api.File, reply *sealed.R
 		refused, reasons = refused && errors.Is(err, content.ErrUnavailable), append(reasons, fmt.Sprintf("origin %s: %v", server.GetName(), err))
 	}
 	if refused {
-		return content.FromStatus(content.Status(content.ErrUnavailable), strings.Join(reasons, "; "))
+		return c.verdict(content.ErrUnavailable, servers, strings.Join(reasons, "; "))
 	}
 	return fmt.Errorf("no origin has confirmed that it is empty: %s", strings.Join(reasons, "; "))
 }

@@ -247,10 +247,26 @@ func (c *Cache) trySources(entry *api.File, try func(u *upstream, server *api.No
 	case refused < len(servers):
 		return errors.New(why)
 	case corrupt:
-		return content.FromStatus(content.Status(content.ErrCorrupt), why)
+		return c.verdict(content.ErrCorrupt, servers, why)
 	default:
-		return content.FromStatus(content.Status(content.ErrUnavailable), why)
+		return c.verdict(content.ErrUnavailable, servers, why)
 	}
+}
+
+// verdict gives the refusals of the servers that were asked their class, which fails jobs, once the leader has confirmed that there are no others.
+func (c *Cache) verdict(class error, asked []*api.Node, why string) error {
+	ctx, cancel := context.WithTimeout(c.life, callTimeout)
+	defer cancel()
+	d, err := c.node.FreshDirectory(ctx)
+	if err != nil {
+		return fmt.Errorf("%s; no matchmaker has confirmed that the grid has no other server to ask", why)
+	}
+	for _, n := range d.Servers(asked[0].GetRole(), "") {
+		if !slices.ContainsFunc(asked, func(old *api.Node) bool { return old.GetName() == n.GetName() }) {
+			return fmt.Errorf("%s; %s has yet to be asked", why, n.GetName())
+		}
+	}
+	return content.FromStatus(content.Status(class), why)
 }
 
 // sourceOf names the way to a server. A region's caches share theirs.

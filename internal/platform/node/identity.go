@@ -290,19 +290,30 @@ func (n *Node) poll(ctx context.Context) error {
 		return n.join(ctx)
 	}
 	hold := StatusInterval(n.Directory())
+	number, wanted := n.polls.begin()
+	if wanted {
+		hold = 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
 	defer cancel()
 	resp, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Watch(ctx,
 		&api.WatchRequest{Epoch: n.Directory().Epoch, Status: api.Sendable(status), HoldS: hold.Seconds()})
-	if err != nil || resp.Directory == nil {
-		return err
+	if err == nil && resp.Directory != nil {
+		err = n.takeDirectory(ctx, c, resp.Directory)
 	}
+	if err == nil {
+		n.polls.answer(number)
+	}
+	return err
+}
+
+func (n *Node) takeDirectory(ctx context.Context, c *credentials, d *api.Directory) error {
 	// Keys come with the directory that lists them: a relay renews each pilot's session once, as it passes that on.
-	if !slices.Equal(resp.Directory.KeyIds, n.Directory().KeyIds) || restored(resp.Directory, n.Directory()) {
+	if !slices.Equal(d.KeyIds, n.Directory().KeyIds) || restored(d, n.Directory()) {
 		return n.join(ctx)
 	}
 	identity := proto.CloneOf(c.identity)
-	identity.Grant.Directory = resp.Directory
+	identity.Grant.Directory = d
 	return n.keep(identity)
 }
 

@@ -64,6 +64,7 @@ type Node struct {
 	displacedSince time.Time         // of the watch loop
 	displacements  atomic.Uint64
 	reach          reach
+	polls          polls
 	blankDisk      atomic.Bool // until the leader has been told
 	lock           *dirlock.Lock
 	status         atomic.Pointer[func() *api.NodeStatus]
