@@ -1,13 +1,13 @@
 # A cut-off region started jobs whose sent files it lacked
 
-**Found by** `TestHandoutsChangeNoAnswer`, which failed once in four runs on a busy machine. **Open.**
+**Found by** `TestHandoutsChangeNoAnswer`, which failed in two of five runs on a busy machine.
 
-**How it showed.** Jobs of two tasks waited a minute for `bundle.tar` behind the cut, and gave up their slots. So the relay never had all the reports.
+**How it showed.** Jobs of four tasks waited a minute for `bundle.tar` behind the cut, and gave up their slots. So the relay never had all the reports.
 
-**Cause.** By the logs alone, the jobs were in the relay's stock before their sent files were in the region's caches. That was not confirmed in the code.
+**Cause.** A relay took tickets, counted them as its stock, and only then read their tasks' sent files through the caches, one at a time. A cut in between left jobs that it would start and that could not run.
 
-**Fix.** None yet. A job should count as stocked only once its sent files are in the region.
+**Fix.** The ledger withholds a task that brings files until the relay has read them, and `tess_relay_stock_jobs` counts only what it would start. Eight tasks are read at once, so that one lost file does not hold up the rest. Software over 64 MiB is not waited for, since such a task is stocked only where it has run. Tickets that a restarted relay reads from its disk are not withheld: its pilots may have the files though a cache has died.
 
-**Test.** That test, by chance. It is unchanged.
+**Test.** `TestAJobIsHandedOutOnlyOnceItsFilesAreInTheRegion`. The test that found the bug is unchanged. With a patched relay that reads two seconds late, it failed in the same way before the fix, and passed after it.
 
-**Cost.** None.
+**Cost.** A job is ready for a cut a moment later.

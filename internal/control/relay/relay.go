@@ -86,7 +86,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	n.Handle(path, handler, auth.Relay, api.Role_ROLE_CACHE)
 	n.Handle(relayconn.Path, relayconn.Handler(r.call), auth.Relay, api.Role_ROLE_PILOT)
 	r.gauge("tess_relay_pilots", "Pilots with a request waiting at this relay.", func() int { return len(r.polls) })
-	r.gauge("tess_relay_stock_jobs", "Jobs in the region's stock that this relay has tickets for.", func() int { tickets, _ := r.ledger.Size(); return tickets })
+	r.gauge("tess_relay_stock_jobs", "Jobs in the region's stock that this relay could start with no leader.", r.ledger.Stocked)
 	r.gauge("tess_relay_kept_reports", "Reports that this relay keeps until a leader has them.", r.ledger.Reports)
 	// With several calls under way, nothing waits a round trip for the one before it.
 	return n.Serve(ctx, r.announce, r.handed.keep, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull,

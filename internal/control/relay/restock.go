@@ -44,10 +44,29 @@ func (r *relay) restockOnce(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.change(func() { room = r.ledger.Add(resp.GetTickets()) })
+		room = r.addTickets(resp.GetTickets())
 		_, missing = cutJobs(missing, max(int(resp.GetCovered()), 1))
 	}
 	return nil
+}
+
+// addTickets reports whether there is room for more. Jobs that bring files wait for provide.
+func (r *relay) addTickets(tickets []*api.Ticket) (room bool) {
+	var bringing []uint64
+	for i, t := range tickets {
+		if task := t.GetId().GetTask(); i == 0 || task != tickets[i-1].GetId().GetTask() {
+			if needed, _ := brought(t); len(needed) > 0 {
+				bringing = append(bringing, task)
+			}
+		}
+	}
+	r.change(func() {
+		for _, task := range bringing {
+			r.ledger.AwaitFiles(task)
+		}
+		room = r.ledger.Add(tickets)
+	})
+	return room
 }
 
 // cutJobs returns the first n jobs, and the rest.

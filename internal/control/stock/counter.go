@@ -71,10 +71,10 @@ func (l *Ledger) judge(now float64, p *pilot, r *api.Report) {
 	}
 }
 
-// available returns a job's ticket, unless an attempt of it runs, has finished or has failed, or a leader has bound it.
+// available returns a job's ticket, unless its files are lacking, an attempt of it runs, has finished or has failed, or a leader has bound it.
 func (l *Ledger) available(job jobID) *api.Ticket {
 	seen := l.seen[job]
-	if len(seen) >= queue.MaxHandouts/2 || slices.ContainsFunc(seen, func(s *sighting) bool { return !interrupted(s.GetReport()) || s.id().GetHandout() == 0 }) {
+	if l.lacking[job.task] || len(seen) >= queue.MaxHandouts/2 || slices.ContainsFunc(seen, func(s *sighting) bool { return !interrupted(s.GetReport()) || s.id().GetHandout() == 0 }) {
 		return nil
 	}
 	return l.tickets[job]

@@ -39,6 +39,7 @@ type Ledger struct {
 	caughtUp    float64 // from when it may hand out. What it read from its disk may be old, until a leader or all the pilots have spoken.
 	tickets     map[jobID]*api.Ticket
 	ticketBytes int
+	lacking     map[uint64]bool       // by task, whether the caches have yet to get what its jobs bring. Tasks that were read from the disk have no entry.
 	seen        map[jobID][]*sighting // oldest first
 	sightings   int
 	pilots      map[uint64]*pilot // by incarnation
@@ -70,7 +71,7 @@ type pilot struct {
 
 // Open returns the ledger that some changes have left.
 func Open(changes []*api.LedgerEntry) *Ledger {
-	l := &Ledger{tickets: map[jobID]*api.Ticket{}, seen: map[jobID][]*sighting{}, pilots: map[uint64]*pilot{}}
+	l := &Ledger{tickets: map[jobID]*api.Ticket{}, lacking: map[uint64]bool{}, seen: map[jobID][]*sighting{}, pilots: map[uint64]*pilot{}}
 	for _, e := range changes {
 		if s := e.GetSeen(); s != nil && !Reported(s.GetReport()) { // until its pilot is heard
 			e = &api.LedgerEntry{Seen: lost(s)}
@@ -122,6 +123,31 @@ func (l *Ledger) Whole() []*api.LedgerEntry {
 // Size counts the tickets and the sightings.
 func (l *Ledger) Size() (tickets, sightings int) { return len(l.tickets), l.sightings }
 
+// Stocked counts the tickets that wait for no files.
+func (l *Ledger) Stocked() (n int) {
+	for job := range l.tickets {
+		if !l.lacking[job.task] {
+			n++
+		}
+	}
+	return n
+}
+
+// AwaitFiles withholds a task's jobs until HasFiles is called for it, unless that has been done.
+func (l *Ledger) AwaitFiles(task uint64) {
+	if _, known := l.lacking[task]; !known {
+		l.lacking[task] = true
+	}
+}
+
+// HasFiles takes word that the region's caches have what a task's jobs bring.
+func (l *Ledger) HasFiles(task uint64) {
+	if l.lacking[task] {
+		l.counter = nil
+	}
+	l.lacking[task] = false
+}
+
 // OneOfEachTask returns tickets, in no order.
 func (l *Ledger) OneOfEachTask() []*api.Ticket {
 	byTask := map[uint64]*api.Ticket{}
@@ -140,7 +166,9 @@ func (l *Ledger) Listed(stock *api.Stock) (missing *api.Stock) {
 		l.apply(&api.LedgerEntry{Opened: true})
 	}
 	missing, unlisted := &api.Stock{}, maps.Clone(l.tickets)
+	tasks := map[uint64]bool{}
 	for _, some := range stock.GetTasks() {
+		tasks[some.GetTask()] = true
 		for _, number := range some.GetJobs() {
 			job := jobID{some.GetTask(), number}
 			if t := unlisted[job]; t == nil && l.ticketBytes < maxTicketBytes || t != nil && t.GetSigner() != stock.GetSigner() {
@@ -152,6 +180,7 @@ func (l *Ledger) Listed(stock *api.Stock) (missing *api.Stock) {
 	for _, job := range slices.SortedFunc(maps.Keys(unlisted), jobID.compare) {
 		l.Drop(unlisted[job].GetId())
 	}
+	maps.DeleteFunc(l.lacking, func(task uint64, _ bool) bool { return !tasks[task] })
 	return missing
 }
 

@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/stock"
+	"example.org/tess/internal/platform/node/nodetest"
+)
+
+// Bug 4775.
+func TestAJobIsHandedOutOnlyOnceItsFilesAreInTheRegion(t *testing.T) {
+	const bare, sent, lost, large = 1, 2, 3, 4
+	file := func(id uint64, size int64, packs ...*api.Input) *api.Input {
+		return &api.Input{File: &api.File{Id: id, Size: size}, Packs: packs}
+	}
+	var tickets []*api.Ticket
+	listed := &api.Stock{}
+	for task, b := range map[uint64]*api.Binding{
+		bare:  {},
+		sent:  {Bundle: file(20, 1)},
+		lost:  {Bundle: file(30, 1), Software: &api.Shown{Tree: file(31, 1, file(99, 1))}},
+		large: {Software: &api.Shown{Tree: file(40, 1, file(99, 1), file(41, api.StockedSoftwareBytes))}},
+	} {
+		binding, _ := proto.Marshal(b)
+		tickets = append(tickets, &api.Ticket{Id: &api.AttemptID{Task: task, Attempt: 1}, Binding: binding})
+		listed.Add(task, 0)
+	}
+	n := nodetest.New(t, &api.Settings{LeaseS: 60}).Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
+	r, read := &relay{node: n, ledger: stock.Open(nil)}, map[uint64]float64{}
+	ask := &api.Ask{Pilot: &api.Claims{}, Request: &api.SyncRequest{Local: &api.Local{Alone: true, Keepers: []uint64{0}, Free: &api.Resources{Cores: 9}}}}
+	expect := func(when string, stocked int, want ...uint64) {
+		t.Helper()
+		ask.Request.Seq++
+		r.ledger.Hear(0, ask)
+		var got []uint64
+		for _, b := range r.ledger.Hand(0, ask, stock.Post{Random: rand.Uint64}) {
+			got, ask.Request.Held = append(got, b.GetId().GetTask()), append(ask.Request.Held, &api.Held{Id: b.GetId()})
+		}
+		if slices.Sort(got); !slices.Equal(got, want) || r.ledger.Stocked() != stocked {
+			t.Errorf("%s, it handed out %v and counts %d jobs; want %v and %d", when, got, r.ledger.Stocked(), want, stocked)
+		}
+	}
+	r.ledger.Listed(listed)
+	r.addTickets(tickets)
+	expect("before any file was read", 2, bare, large)
+	r.provideOnce(read, func(in *api.Input) error {
+		if in.GetFile().GetId() == 99 {
+			return errors.New("cut off")
+		}
+		return nil
+	})
+	expect("with one pack unread", 3, sent)
+	r.provideOnce(read, func(*api.Input) error { return nil })
+	expect("with all read", 4, lost)
+	r.ledger.Listed(listed)
+	r.addTickets(tickets)
+	expect("after new tickets came", 4)
+}
