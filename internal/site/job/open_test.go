@@ -3,14 +3,12 @@ package job
 import (
 	"cmp"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/bugtest"
-	"example.org/tess/internal/site/sandbox"
 )
 
 func TestAnInputThatIsBadOnlyWhileItIsRead(t *testing.T) {
@@ -46,17 +44,4 @@ func TestAnUntracedRunWhoseChildIsKilled(t *testing.T) {
 		signalEach(processesOf(t, a)[2:], syscall.SIGKILL)
 	})
 	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "201: the run is kept", o.Report)
-}
-
-func TestALateUntracedAttemptThatMissesWhatTheHostHasAdded(t *testing.T) {
-	site := t.TempDir()
-	must(t, cmp.Or(os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
-	m := newMachine(t, untraced, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
-	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
-		t.Skip(err)
-	}
-	b := shell(pause+`[ ! -e $1/new ]`, site)
-	b.Id.Attempt, b.Software = 4, &api.Shown{Path: site + "/tools", Tree: m.tree(map[string]string{"tool": "t"})}
-	o := m.runDisturbed(b, Options{}, func(*Attempt) { must(t, os.WriteFile(site+"/new", nil, 0o644)) })
-	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "2205: the run is kept", o.Report)
 }

@@ -97,7 +97,7 @@ func (r record) check(failed bool) error {
 }
 
 // missedNames fails an untraced run if its sandbox lacks a name that the machine has gained. The folder above its software
-// may gain names all the time, so after a few attempts a job does with that one as it was when the sandbox was built.
+// may gain names all the time, so after a few attempts only those count that the program may have looked for.
 func (r record) missedNames() error {
 	const few = 3
 	box, id := r.a.box, r.a.b.GetId()

@@ -85,6 +85,24 @@ func TestAnUntracedRunThatMissesWhatTheHostHasAddedIsNotKept(t *testing.T) {
 	m.run(b).gives(nil)
 }
 
+func TestALateUntracedAttemptThatMissesWhatTheHostHasAdded(t *testing.T) {
+	site := t.TempDir()
+	must(t, cmp.Or(os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755), os.Mkdir(site+"/exp", 0o755)))
+	m := newMachine(t, untraced, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	run := func(script, added string) outcome {
+		b := shell(pause+script, site)
+		b.Id.Attempt, b.Software = 4, &api.Shown{Path: site + "/tools", Tree: m.tree(map[string]string{"tool": "t"})}
+		return m.runDisturbed(b, Options{}, func(*Attempt) {
+			must(t, cmp.Or(os.WriteFile(site+"/"+added, nil, 0o644), os.Symlink("../"+added, site+"/exp/"+added)))
+		})
+	}
+	run(`[ ! -e $1/new ]`, "new").ends(machineAtFault, site+"/new after")
+	run(`cat $1/exp/linked; true`, "linked").ends(machineAtFault, site+"/linked after")
+}
+
 func TestAJobSaysIfAnyOfItsStepsWasUntraced(t *testing.T) {
 	m, b := newTracingMachine(t), shell(`[ $1 = 0 -o "$TESS_TRACE" != 0 ]`, "{slice}")
 	b.Program.Slices, b.Program.Env = 2, map[string]string{"TESS_TRACE": "0"}

@@ -15,13 +15,13 @@ import (
 	"example.org/tess/api/softwarepath"
 )
 
-// bindAll binds each folder at the path that is its key, and lists those paths.
-func bindAll(plan []mount, who identity, folders map[string]string) (_ []mount, paths []string, err error) {
+// bindAll binds each folder at the path that is its key, and lists those paths. own is as in mount, for the folders that must be rebuilt.
+func bindAll(plan []mount, who identity, folders map[string]string, own bool) (_ []mount, paths []string, err error) {
 	paths = slices.Sorted(maps.Keys(folders))
 	bound := map[string]string{} // each target's folder
 	for _, at := range paths {
 		before := slices.Clone(plan)
-		if plan, err = bindAt(plan, who, folders[at], at); err != nil {
+		if plan, err = bindAt(plan, who, folders[at], at, own); err != nil {
 			return nil, nil, err
 		}
 		// The host's links may have led two paths together, and a user's folder is no place to make a mount point.
@@ -56,7 +56,7 @@ func strays(target, other string, paths []string) bool {
 }
 
 // bindAt adds to a plan a folder that is shown at a path of a user's choosing, in place of whatever is there.
-func bindAt(plan []mount, who identity, source, target string) ([]mount, error) {
+func bindAt(plan []mount, who identity, source, target string, own bool) ([]mount, error) {
 	var above string // the nearest folder of the host's that exists, if the path lies among the host's files
 	if shown(plan, target) {
 		existing := target
@@ -82,7 +82,7 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 	if above != "" {
 		plan = slices.DeleteFunc(plan, func(m mount) bool { return m.Kind == symlink && within(target, m.Target) }) // which leads nowhere on the host
 		var err error
-		if plan, err = rebuild(plan, who, above, mount{Source: above, Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
+		if plan, err = rebuild(plan, who, above, mount{Source: above, Target: above, Own: own}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
 			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
 		}
 	}

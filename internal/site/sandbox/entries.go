@@ -2,12 +2,14 @@ package sandbox
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
@@ -70,12 +72,18 @@ func firstNames(dir string, n int) ([]string, error) {
 	return names, err
 }
 
+// ownFolder is what the sandbox in dir shows at target, if that is rebuilt on its own disk.
+func ownFolder(dir, target string) string {
+	return fmt.Sprintf("%s/rebuilt-%x", dir, sha256.Sum256([]byte(target)))
+}
+
 // mountOwn shows at target an empty folder on the disk of the sandbox whose tree is built on root.
 func mountOwn(root, target string, mode os.FileMode) error {
-	dir, err := os.MkdirTemp(filepath.Dir(root), "rebuilt")
-	if err != nil {
+	dir := ownFolder(filepath.Dir(root), strings.TrimPrefix(target, root))
+	if err := cmp.Or(os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o700)); err != nil {
 		return err
 	}
+	_ = exists(dir + "/" + witness) // see mayHaveMissed
 	if err := os.Chmod(dir, mode); err != nil {
 		return err
 	}

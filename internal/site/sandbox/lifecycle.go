@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/platform/dirlock"
 )
 
 // Sandbox is a place where programs run, one at a time. Between runs no process of
@@ -228,7 +230,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 			c.shown = append(c.shown, m.Target)
 		}
 	}
-	plan, paths, err := bindAll(plan, h.who, t.Software)
+	plan, paths, err := bindAll(plan, h.who, t.Software, len(t.Software) > 0 && dirlock.Local(h.dir)) // a file server could drop the mounts in them
 	if err != nil {
 		return nil, err
 	}

@@ -50,33 +50,55 @@ func (folders hostFolders) Write(record []byte) (int, error) {
 }
 
 // namesOfRebuilt lists the host's side of each such folder.
-func namesOfRebuilt(plan []mount) map[string][]string {
-	names := map[string][]string{}
+func namesOfRebuilt(plan []mount) map[mount][]string {
+	names := map[mount][]string{}
 	for _, m := range plan {
 		if dir := cmp.Or(m.Source, m.Target); m.Kind == hidden && (m.Source != "" || dir == settings) {
-			names[dir], _ = firstNames(dir, -1) // if that fails, any name is new
+			names[m], _ = firstNames(dir, -1) // if that fails, any name is new
 		}
 	}
 	return names
 }
 
 // Gained fails if the host has added a name to such a folder, which a program that was not traced may have missed. The sandbox is then outdated.
-// Unless all is set, it looks only at the machine's settings.
+// Unless all is set, a name outside the machine's settings is passed over if no program can have looked for it.
 func (c *Sandbox) Gained(all bool) error {
 	b := &c.bound
-	for dir, before := range b.rebuilt {
-		if !all && !within(dir, settings) {
-			continue
-		}
+	for m, before := range b.rebuilt {
+		dir := cmp.Or(m.Source, m.Target)
 		now, _ := firstNames(dir, -1) // one that has gone has gained nothing
-		if added := slices.DeleteFunc(now, func(name string) bool { return slices.Contains(before, name) }); len(added) > 0 {
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			b.replaced = errors.New(madeLater(filepath.Join(dir, added[0])))
-			return b.replaced
+		for _, name := range now {
+			if !slices.Contains(before, name) && (all || within(dir, settings) || mayHaveMissed(ownFolder(c.dir, m.Target), name)) {
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				b.replaced = errors.New(madeLater(filepath.Join(dir, name)))
+				return b.replaced
+			}
 		}
 	}
 	return nil
+}
+
+// witness is a name that is missed in each rebuilt folder before any program starts.
+const witness = ".tess-witness"
+
+// mayHaveMissed asks the kernel's cache of names, which keeps those that were not found too, and drops the oldest first. So nobody
+// has looked for a name that it lacks while it still has the witness. A tmpfs keeps no such names, and Linux before 5.12 cannot be asked.
+func mayHaveMissed(dir, name string) bool {
+	const cached = 0x20 // RESOLVE_CACHED
+	folder, err := unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return true
+	}
+	defer unix.Close(folder)
+	recall := func(name string) error {
+		file, err := unix.Openat2(folder, name, &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: cached})
+		if err == nil {
+			_ = unix.Close(file)
+		}
+		return err
+	}
+	return !errors.Is(recall(name), unix.EAGAIN) || !errors.Is(recall(witness), unix.ENOENT)
 }
 
 func madeLater(path string) string {

@@ -44,3 +44,20 @@ func TestARunThatMissesWhatTheHostHasAddedIsSpokenAgainst(t *testing.T) {
 		})
 	}
 }
+
+func TestANewNameThatNoProgramHasLookedForIsPassedOver(t *testing.T) {
+	site := open(t)
+	c := rebuilding(t, newHost(t, Config{Mounts: []string{site}}), site)
+	must(t, c.Ready())
+	put(t, site+"/another's", "")
+	shell(t, c, "ls "+site+" "+site+"/tools; test ! -e "+site+"/absent")
+	err := c.Gained(false)
+	if mayHaveMissed(ownFolder(c.dir, site), "never named") {
+		t.Skip("the kernel does not remember which names were missed here")
+	}
+	must(t, err)
+	put(t, site+"/absent", "")
+	if c.Gained(false) == nil {
+		t.Error("a name that was looked for is passed over")
+	}
+}

@@ -19,8 +19,8 @@ import (
 type boundFolders struct {
 	mu sync.Mutex
 	folders
-	far      folders             // on disks that may hang
-	rebuilt  map[string][]string // the names in each folder that is not shown whole
+	far      folders            // on disks that may hang
+	rebuilt  map[mount][]string // the names in each folder that is not shown whole
 	looked   time.Time
 	replaced error
 }
