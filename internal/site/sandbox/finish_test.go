@@ -1,6 +1,12 @@
 package sandbox
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
 
 // A signal comes every millisecond. Each program prints True if its calls did as they would untraced.
 func TestTheTracerFinishesTheCallsThatItCutsShort(t *testing.T) {
@@ -69,6 +75,51 @@ for handler, ms in (signal.SIG_IGN, 300), (lambda *_: None, 600_000):
         print(wait(ms) and errno.errorcode[ctypes.get_errno()], time.monotonic() - began >= ms / 1000, end=",")
 signal.setitimer(signal.ITIMER_REAL, 0)`)
 	if out != "0 True,EAGAIN True,EINTR False,EINTR False," {
+		t.Error(out)
+	}
+}
+
+// Signals never stop coming, so a timeout that each started anew would never end.
+func TestAReceiversTimeoutOutlastsIgnoredSignalsAndEndsAtAHandledOne(t *testing.T) {
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	out := saidByPython(t, c, `
+import ctypes, errno, os, signal, socket, struct, threading, time
+libc, room = ctypes.CDLL(None, use_errno=True), ctypes.create_string_buffer(128)
+(ours, theirs), server = socket.socketpair(), socket.socket(socket.AF_UNIX); server.bind("s"); server.listen()
+fd, part = ours.fileno(), (ctypes.c_long * 2)(ctypes.addressof(room), 9)
+message = (ctypes.c_long * 7)(0, 0, ctypes.addressof(part), 1)
+calls = [lambda: libc.recv(fd, room, 9, 0), lambda: libc.recv(fd, room, 9, socket.MSG_WAITALL), lambda: libc.read(fd, room, 9),
+    lambda: libc.readv(fd, part, 1), lambda: libc.recvmsg(fd, message, 0), lambda: libc.accept(server.fileno(), None, None)]
+def limit(ms):
+    for s in ours, server: s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", ms // 1000, ms % 1000 * 1000))
+def ends(call):
+    began = time.monotonic()
+    return call(), errno.errorcode[ctypes.get_errno()], time.monotonic() - began > (ms - 10) / 1000
+threading.Thread(target=lambda: (signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM]), time.sleep(60), os._exit(0)), daemon=True).start()
+for handler, ms in (signal.SIG_IGN, 150), (lambda *_: None, 600_000):
+    limit(ms); signal.signal(signal.SIGALRM, handler); signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+    print({ends(call) for call in calls}, end=",")
+signal.signal(signal.SIGALRM, signal.SIG_IGN)
+for call in calls[:-1]:
+    threading.Timer(0.05, theirs.send, [b"123456789"]).start(); room.raw = bytes(128)
+    print(call(), room.value.decode(), end=",")
+signal.setitimer(signal.ITIMER_REAL, 0)`)
+	if out != "{(-1, 'EAGAIN', True)},{(-1, 'EINTR', False)},"+strings.Repeat("9 123456789,", 5) {
+		t.Error(out)
+	}
+}
+
+func TestATimedWaitForTheKernelsOwnIOOutlastsIgnoredSignals(t *testing.T) {
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	out := saidByPython(t, c, fmt.Sprintf(`
+import ctypes, signal
+libc, context, long = ctypes.CDLL(None), ctypes.c_long(), ctypes.c_long
+signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+print(libc.syscall(%d, 1, ctypes.byref(context)) and "none" or libc.syscall(%d, context, long(1), long(1), ctypes.create_string_buffer(32), (long * 2)(0, 2 * 10**8)))`,
+		unix.SYS_IO_SETUP, unix.SYS_IO_GETEVENTS))
+	if out != "0" && out != "none" {
 		t.Error(out)
 	}
 }

@@ -28,7 +28,7 @@ func TestASwappedLinkThatNoProgramHasFollowed(t *testing.T) {
 	bugtest.Shows(t, c.Outdated(0) != nil, "2201: the sandbox is outdated", nil)
 }
 
-func TestASocketsTimeoutThatAnIgnoredSignalRestarts(t *testing.T) {
+func TestASendersTimeoutThatAnIgnoredSignalRestarts(t *testing.T) {
 	if runtime.GOARCH != "amd64" {
 		t.Skip("calls are made again only on amd64")
 	}
@@ -36,9 +36,12 @@ func TestASocketsTimeoutThatAnIgnoredSignalRestarts(t *testing.T) {
 	needTracing(t, c)
 	out := saidByPython(t, c, `
 import signal, socket, struct, time
-ours, theirs = socket.socketpair(); ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 2, 0))
+ours, theirs = socket.socketpair(); ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", 2, 0))
+try:
+    while True: ours.send(bytes(4000), socket.MSG_DONTWAIT)
+except BlockingIOError: pass
 signal.signal(signal.SIGALRM, signal.SIG_IGN); began = time.monotonic(); signal.setitimer(signal.ITIMER_REAL, 1)
-try: ours.recv(1)
+try: ours.send(b"x")
 except BlockingIOError: print(time.monotonic() - began > 2.9)`)
 	bugtest.Shows(t, out == "True", "2291: the timeout starts anew", out)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,8 @@ type call struct {
 	names []string
 	when  []seccomp.Test
 	scope scope // which must be asked for
+	// receives marks those that may wait for the socket in their first argument.
+	receives bool
 	// enter, if set, runs before the call, and reports whether its result matters.
 	enter func(*tracer, *thread) bool
 	// leave, if set, gets the result, which is negative for an error.
@@ -36,7 +39,7 @@ func (s scope) covers(o scope) bool {
 
 //nolint:gochecknoglobals // they are built once
 var calls = sync.OnceValue(func() []call {
-	return slices.Concat(fileCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
+	return slices.Concat(fileCalls(), timeoutCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
 })
 
 // filter stops at the scope's calls, and tells the tracer the index of each.
@@ -71,7 +74,7 @@ func infoOf(th *thread) (info callInfo, err error) {
 
 // called deals with a thread that is about to make a call, and reports whether it may.
 func (t *tracer) called(th *thread) bool {
-	th.call, th.name = nil, ""
+	th.call, th.name, th.entered = nil, "", time.Time{}
 	th.feed.steady = th.feed.steady && th.finishing != nil
 	switch left := th.remainder; {
 	case left == nil:
@@ -96,6 +99,9 @@ func (t *tracer) called(th *thread) bool {
 			th.args[i] = uint64(uint32(th.args[i]))
 		}
 	}
+	if c.receives && t.timesSockets && th.finishing == nil {
+		th.number, th.entered = uint64(info.result), time.Now()
+	}
 	if th.finishing != nil && t.goesOn(th) {
 		th.call = &call{leave: (*tracer).finish}
 	} else if (c.enter == nil || c.enter(t, th)) && c.leave != nil {
@@ -108,6 +114,9 @@ func (t *tracer) returned(th *thread) {
 	c := th.call
 	th.call = nil
 	if info, err := infoOf(th); err == nil && c != nil && info.op == unix.PTRACE_SYSCALL_INFO_EXIT {
+		if info.result == -int64(unix.EINTR) && !th.entered.IsZero() && th.outwait() {
+			return
+		}
 		c.leave(t, th, info.result)
 	}
 }

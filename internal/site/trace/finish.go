@@ -3,6 +3,7 @@ package trace
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,9 @@ type finishing struct {
 	done      uint64
 	next      [6]uint64 // the arguments of the call that goes on
 	entered   bool      // the thread is in that call
+
+	deadline time.Time // if that call is a poll: see outwait
+	number   uint64    // of the first, likewise
 }
 
 // A finisher says how a kind of call goes on.
@@ -78,6 +82,10 @@ func (how finisher) or(otherwise func(*tracer, *thread, int64)) func(*tracer, *t
 // finish follows each part of a call that is being finished.
 func (*tracer) finish(th *thread, result int64) {
 	f := th.finishing
+	if !f.deadline.IsZero() {
+		th.polled(result)
+		return
+	}
 	f.entered, f.done = false, f.done+uint64(max(result, 0))
 	address, size := bufferAfter(f.buffers, f.done)
 	again := f.how.least - min(size, f.how.least)

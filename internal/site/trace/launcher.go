@@ -55,7 +55,7 @@ func newLauncher(filter *unix.SockFprog) (_ *launcher, err error) {
 	}
 	socket, letter := uintptr(l.sockets[1]), address(&l.script, new(byte))
 	l.add(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.Flags, address(&l.script, filter))
-	wait := l.add(unix.SYS_RECVFROM, socket, letter, 1)
+	wait := l.add(unix.SYS_RECVFROM, socket, letter, 1, unwatched)
 	wait.ifZero = l.giveUp
 	l.start = l.try(unix.SYS_CLONE, asChild)
 	l.add(unix.SYS_SENDTO, socket, letter, 1).then(wait)

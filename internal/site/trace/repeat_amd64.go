@@ -47,7 +47,7 @@ func isTimed(regs *unix.PtraceRegs) bool {
 func setArgument(th *thread, arg int, value uint64) {
 	var regs unix.PtraceRegs
 	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) == nil {
-		*[]*uint64{&regs.Rdi, &regs.Rsi, &regs.Rdx, &regs.R10}[arg] = value
+		*[]*uint64{&regs.Rdi, &regs.Rsi, &regs.Rdx, &regs.R10, &regs.R8}[arg] = value
 		_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &regs) // it may have been killed
 	}
 }

@@ -142,12 +142,7 @@ func socketsCause(flags int) func(*thread) cause {
 		if th.int(flags)&(unix.MSG_DONTWAIT|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) != 0 || !th.blocks(th.int(0)) {
 			return ownCause
 		}
-		process, err := unix.PidfdOpen(numberIn(th.id, "status", "Tgid"), 0)
-		if err != nil {
-			return eitherCause
-		}
-		defer unix.Close(process)
-		socket, err := unix.PidfdGetfd(process, th.int(0), 0) // since Linux 5.6
+		socket, err := th.borrow(th.int(0))
 		if err != nil {
 			return eitherCause
 		}

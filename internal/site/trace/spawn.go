@@ -120,7 +120,7 @@ func (p *Program) script(ours, theirs, dir int) (*script, error) {
 	for signal := uintptr(1); signal <= lastSignal; signal++ {
 		s.try(unix.SYS_RT_SIGACTION, signal, zeros, 0, signalSetSize)
 	}
-	s.add(unix.SYS_RECVFROM, uintptr(theirs), address(s, new(byte)), 1)
+	s.add(unix.SYS_RECVFROM, uintptr(theirs), address(s, new(byte)), 1, unwatched)
 	s.add(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, zeros, 0, signalSetSize)
 	s.add(unix.SYS_EXECVE, address(s, path), address(s, &args[0]), address(s, &env[0]))
 	return s, nil

@@ -329,6 +329,8 @@ type tracer struct {
 	ledger  *ledger
 	objects objects
 
+	timesSockets bool // a process has given one a timeout
+
 	inherited map[int]unix.Rlimit
 	counted   [Kinds]time.Time // when each was last told
 	signals
@@ -342,6 +344,9 @@ type thread struct {
 	args    [6]uint64
 	narrow  bool   // that call is a 32-bit program's
 	name    string // what it names, if that had to be read beforehand
+
+	entered time.Time // when it made that call, if a socket's timeout may end it
+	number  uint64    // of the call, likewise
 
 	remainder *remainder // of its last call
 	finishing *finishing

@@ -38,6 +38,7 @@ func waitCalls() []call {
 	return []call{
 		timed("epoll_wait epoll_pwait", timeout{arg: 3}, seccomp.AtLeast(3, 1)),
 		timed("epoll_pwait2 semtimedop", timeout{3, true}),
+		timed("io_getevents", timeout{4, true}),
 		{
 			names: strings.Fields("rt_sigtimedwait rt_sigtimedwait_time64"),
 			enter: func(t *tracer, th *thread) bool { timeout{2, true}.begins(t, th); return true },
@@ -54,7 +55,7 @@ func (limit timeout) begins(_ *tracer, th *thread) bool {
 		left := max(time.Until(w.deadline), 0)
 		value := uint64((left + time.Millisecond - 1).Milliseconds())
 		if limit.address {
-			value = cmp.Or(pushTime(th, left), th.args[limit.arg])
+			value = cmp.Or(push(th, uintptr(left/time.Second), uintptr(left%time.Second)), th.args[limit.arg])
 		}
 		setArgument(th, limit.arg, value)
 		return true
@@ -89,15 +90,17 @@ func (th *thread) endWait(result int64) {
 	}
 }
 
-// pushTime returns the address of a timespec, which it puts just below what a stopped thread may be using of its stack.
+// push returns the address of some words, which it puts just below what a stopped thread may be using of its stack.
 // It returns zero if there is no room.
-func pushTime(th *thread, d time.Duration) uint64 {
-	const redZone, word = 128, 8
+func push(th *thread, words ...uintptr) uint64 {
+	const redZone, size = 128, 8
 	var now registers
 	now.save(th) // or the rest fails too
-	at := uintptr(now.stack()) - redZone - 2*word
-	if ptrace(unix.PTRACE_POKEDATA, th.id, at, uintptr(d/time.Second)) != nil || ptrace(unix.PTRACE_POKEDATA, th.id, at+word, uintptr(d%time.Second)) != nil {
-		return 0
+	at := uintptr(now.stack()) - redZone - size*uintptr(len(words))
+	for i, word := range words {
+		if ptrace(unix.PTRACE_POKEDATA, th.id, at+size*uintptr(i), word) != nil {
+			return 0
+		}
 	}
 	return uint64(at)
 }
