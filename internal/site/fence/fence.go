@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,13 +31,16 @@ type Fence struct {
 	mu     sync.Mutex
 	latest map[int]*attempt // by thread
 	woken  map[int]func()   // see Interrupted
+	own    map[int]bool     // the threads that have been let make their own calls
 }
 
 // An attempt is a call that the fence makes for a thread. It outlasts a signal that interrupts the thread's wait,
 // so that the call is not made twice when the kernel repeats it.
 type attempt struct {
 	request request
-	socket  int // borrowed; -1 once the call has returned
+	socket  int  // borrowed; -1 once the call has returned
+	blocks  bool // that socket
+	began   time.Time
 	done    chan struct{}
 	answer  answer
 	// The kernel drops an answer that comes just after a signal, and does not say so. So a call that was answered may be repeated too.
@@ -47,7 +51,8 @@ type attempt struct {
 
 // keep returns the earlier answer in place of one that says only that the call has been made before.
 func (a *attempt) keep(now answer) answer {
-	if a.earlier != nil && (now == answerOf(0, unix.EISCONN) && a.earlier.errno == 0 || now == answerOf(0, unix.EALREADY)) {
+	connected := now == answerOf(0, unix.EISCONN) || now == answerOf(0, unix.EAGAIN) && !a.request.sends // the first may have filled a local peer's queue
+	if a.earlier != nil && (connected && a.earlier.errno == 0 || now == answerOf(0, unix.EALREADY)) {
 		return *a.earlier
 	}
 	return now
@@ -71,7 +76,7 @@ func Raise(barred Barred, account int) (*Fence, error) {
 	if err != nil {
 		return nil, fmt.Errorf("seccomp: %w", err)
 	}
-	f := &Fence{barred: barred, account: account, listener: listener, latest: map[int]*attempt{}, woken: map[int]func(){}}
+	f := &Fence{barred: barred, account: account, listener: listener, latest: map[int]*attempt{}, woken: map[int]func(){}, own: map[int]bool{}}
 	go f.serve()
 	return f, nil
 }
@@ -183,6 +188,9 @@ func (f *Fence) handle(n *notification) {
 	reply.id = n.id
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if reply.flags != 0 {
+		f.own[thread] = true
+	}
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 		err = ioctl(f.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &reply)
 	}
@@ -197,6 +205,25 @@ func (f *Fence) Interrupted(thread int, doubt func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.woken[thread] = doubt
+}
+
+// Waits reports whether the connect in which a signal has interrupted a thread is under way, and kept waiting by its peer.
+// Only such a call could have been interrupted without a fence. One that is new is given a moment to end.
+func (f *Fence) Waits(thread int) bool {
+	const moment = 100 * time.Millisecond
+	f.mu.Lock()
+	a, own := f.latest[thread], f.own[thread]
+	going := a != nil && a.blocks && a.socket >= 0
+	f.mu.Unlock()
+	if own || !going {
+		return own
+	}
+	select {
+	case <-a.done:
+		return false
+	case <-time.After(time.Until(a.began.Add(moment))):
+		return true
+	}
 }
 
 // attemptFor returns the attempt that answers a notification, and whether that is yet to be made.
@@ -231,7 +258,8 @@ func (f *Fence) attemptFor(n *notification) (a *attempt, fresh bool, err error) 
 		_ = unix.Close(socket)
 		return last, false, err
 	}
-	a = &attempt{request: r, socket: socket, done: make(chan struct{})}
+	flags, _ := unix.FcntlInt(uintptr(socket), unix.F_GETFL, 0) // it is open
+	a = &attempt{request: r, socket: socket, blocks: flags&unix.O_NONBLOCK == 0, began: time.Now(), done: make(chan struct{})}
 	if same {
 		a.earlier = new(last.answer)
 	}
@@ -250,4 +278,5 @@ func (f *Fence) Clear() {
 	}
 	clear(f.latest)
 	clear(f.woken)
+	clear(f.own)
 }

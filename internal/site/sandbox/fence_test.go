@@ -177,6 +177,32 @@ print(errors)`)
 	}
 }
 
+// A handler that does not restart calls ends only a connect that its peer keeps waiting.
+func TestAHandledSignalEndsOnlyAConnectThatWaits(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("calls are made again only on amd64")
+	}
+	barred, _ := mock(t, "127.0.0.1")
+	c := fenced(t, barred)
+	needTracing(t, c)
+	got := saidByPython(t, c, `
+import ctypes, errno, signal, socket
+libc = ctypes.CDLL(None, use_errno=True)
+def connect(kind):
+    s = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | kind)
+    return libc.connect(s.fileno(), b"\1\0s", 3) and errno.errorcode[ctypes.get_errno()]
+l = socket.socket(socket.AF_UNIX); l.bind("s"); l.listen(0); l.setblocking(False)
+signal.signal(signal.SIGALRM, lambda *_: 0); signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+errors = set()
+for _ in range(1000):
+    errors.add(connect(socket.SOCK_NONBLOCK) or l.accept() and 0)
+print(errors, connect(socket.SOCK_NONBLOCK), connect(0))
+signal.setitimer(signal.ITIMER_REAL, 0)`)
+	if got != "{0} 0 EINTR" {
+		t.Error(got)
+	}
+}
+
 // systemd's programs reach a long path in the first way. The second names the supervisor's folder, which is closed to programs.
 func TestAProgramConnectsThroughItsOwnOpenFilesOnly(t *testing.T) {
 	barred, _ := mock(t, "127.0.0.1")

@@ -54,6 +54,9 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 			k.fence.Interrupted(thread, func() { raise(trace.FileFailed, "a signal may have had a 32-bit program's send made twice") })
 		}
 	}
+	if k.fence != nil {
+		opts.Connecting = k.fence.Waits
+	}
 	if d.Run.Ledger != "" {
 		_ = RemoveAll(d.Run.Ledger) // whatever an earlier run has left there; if that stays, the next call fails
 		if ledger, err = os.OpenFile(d.Run.Ledger, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o444); err != nil {

@@ -17,6 +17,15 @@ func repeatCall(th *thread) {
 	}
 }
 
+// repeatConnect is for a thread that is stopped at a signal. See Options.Connecting.
+func repeatConnect(th *thread, waits func(thread int) bool) {
+	const restartIfAsked, restartAlways = ^uint64(512 - 1), ^uint64(513 - 1) // -ERESTARTSYS and -ERESTARTNOINTR
+	var regs registers
+	if regs.save(th) && regs.Orig_rax == unix.SYS_CONNECT && regs.Rax == restartIfAsked && !waits(th.id) {
+		regs.giveResult(th, restartAlways)
+	}
+}
+
 // wasSending reports whether a stopped thread has been interrupted in socketcall's sendto, sendmsg or sendmmsg.
 func wasSending(th *thread) bool {
 	const socketcall, sendto, sendmsg, sendmmsg = 102, 11, 16, 20

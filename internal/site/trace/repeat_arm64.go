@@ -9,6 +9,8 @@ import (
 // repeatCall cannot: by the time of a signal, the kernel has forgotten the call.
 func repeatCall(*thread) {}
 
+func repeatConnect(*thread, func(int) bool) {}
+
 func wasSending(*thread) bool { return false }
 
 // registers are those of a thread whose call has returned.

@@ -56,6 +56,9 @@ type Options struct {
 	Sums string
 	// SendInterrupted, if set, hears of each thread of an i386 program whose send a signal has interrupted, before it goes on.
 	SendInterrupted func(thread int)
+	// Connecting, if set, says that each connect is made by another on the program's behalf. It reports whether a thread's has come to wait
+	// for its peer. One that has not is made again after a signal's handler, as if the signal had come just before it.
+	Connecting func(thread int) bool
 	// Disk, if not zero, is what it may write. To be refused more room than that is no fault of the machine's.
 	Disk int64
 }
@@ -442,7 +445,9 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 		if t.admits(th, signal) {
 			pass = signal
 		}
-		t.interrupted(th, signal, pass != 0)
+		if t.interrupted(th, signal, pass != 0); t.Connecting != nil {
+			repeatConnect(th, t.Connecting)
+		}
 	}
 	if t.lend(th, pass) {
 		return
