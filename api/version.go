@@ -7,7 +7,7 @@ import (
 )
 
 // Release is the number of the release that this build is, or leads up to.
-const Release = "0.7.0"
+const Release = "0.8.0"
 
 // OldestPeer is the oldest release whose servers, pilots and clients may run beside this one's.
 const OldestPeer = "0.6.0"
