@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -203,4 +204,44 @@ func TestADestinationReturnsToItsURLWhateverUsersHaveDeleted(t *testing.T) {
 	if _, err := g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout}); err != nil {
 		t.Error(err)
 	}
+}
+
+// Bugs 4840 and 4841.
+func TestOnlyCopiesAreNotLeftWithStoresThatLackThem(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 3)
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim", "--drop-copies")
+	g.submit("echo >o", "--wait", "--deliver", "disk:used")
+	leaveTo := func(stores ...string) error {
+		layout := must(g.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetLayout()
+		layout.Destinations[0].Stores = stores
+		_, err := g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout})
+		return err
+	}
+	if must(0, os.Rename(g.disk, g.disk+".away")); leaveTo("store-1") == nil {
+		t.Fatal("it is left with a store that does not see its folders")
+	}
+	must(0, errors.Join(os.Rename(g.disk+".away", g.disk), os.Rename(g.disk+"/skim/manifest.json", g.disk+"/manifest.json")))
+	if leaveTo("store-1") == nil {
+		t.Fatal("it is left with a store that sees a folder as it was before its delivery ended")
+	}
+	must(0, errors.Join(os.Rename(g.disk+"/manifest.json", g.disk+"/skim/manifest.json"), os.Remove(g.disk+"/used/manifest.json"), leaveTo("store-1")))
+}
+
+// Bug 4843.
+func TestAFolderIsNotTakenForDeletedWhileTheOldURLIsAway(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim")
+	left := []string{g.submit("echo >o", "--wait", "--deliver", "disk:left"), g.submit("echo >o", "--wait", "--deliver", "disk:too")}
+	must(0, errors.Join(os.CopyFS(next+"/skim", os.DirFS(g.disk+"/skim")), os.Rename(g.disk, g.disk+".away")))
+	lines := strings.Split(fmt.Sprint(g.moveTo(t.Context(), next)), "\n")
+	if len(lines) != 1+len(left) {
+		t.Fatalf("the move to a copy that lacks two folders gave %q", lines)
+	}
+	for _, command := range lines[1:] {
+		g.Run(strings.Fields(command)[1:]...)
+	}
+	must(0, g.moveTo(t.Context(), next))
 }

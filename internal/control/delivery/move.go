@@ -18,18 +18,21 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/results"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 const (
 	// mostSought bounds the folders of each kind that are looked for in vain, before a url is taken to have none.
 	mostSought = 64
+	// mostNamed bounds the commands that one refusal lists.
+	mostNamed = 200
 	// A check ends within a client's patience, and the old url, which may hang, gets only a part of that.
 	checkFor, oldPatience = 24 * time.Second, 8 * time.Second
 	// resumeWithin is how soon a check that has run out of time must be repeated, to go on from where it was.
 	resumeWithin = 10 * time.Minute
 )
 
-// A move is a new url for a destination.
+// A move is a new url for a destination, or other stores, for which its path may be another disk.
 type move struct {
 	*Service
 	from, to *api.Destination
@@ -63,10 +66,17 @@ func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) er
 		m.anyOld = from != nil && m.findAny(brief, from, sample) == nil
 	}
 	var passed atomic.Int64
+	unseen := make(chan *queue.Delivery, mostNamed)
 	check := func(ctx context.Context, d *queue.Delivery) error {
 		was, _ := m.passed.Load(target{d.GetTask(), d.To()})
 		if was, _ := was.(*queue.Delivery); !proto.Equal(was, d) {
-			if err := cmp.Or(m.check(ctx, d), ctx.Err()); err != nil {
+			if err := cmp.Or(m.check(ctx, d), ctx.Err()); errors.Is(err, errUnseen) {
+				select {
+				case unseen <- d:
+				default:
+				}
+				return nil
+			} else if err != nil {
 				return err
 			}
 			m.passed.Store(target{d.GetTask(), d.To()}, d)
@@ -81,9 +91,18 @@ func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) er
 		m.paused = time.Now()
 		svc.pausedMove.Store(m)
 		return fmt.Errorf("%d of the %d folders of %s have been checked at its new url so far: apply again to go on", passed.Load(), len(sole)+len(others), to.GetName())
+	} else if err != nil || len(unseen) == 0 {
+		return err
 	}
-	return err
+	var commands string
+	for len(unseen) > 0 {
+		d := <-unseen
+		commands += fmt.Sprintf("\n  tess export %d %s --cancel", d.GetTask(), cmdline.Quote(d.To()))
+	}
+	return fmt.Errorf("%w: copy them, or let the stores reach the old url, or if their owners have deleted them, forget their deliveries:%s", errUnseen, commands)
 }
+
+var errUnseen = errors.New("some delivered folders are not at the new url, and the old one does not show whether they have been deleted")
 
 // foldersAt returns the deliveries that have begun a folder at a destination, by whether that has only copies.
 func (svc *Service) foldersAt(destination string) (sole, others []*queue.Delivery, _ error) {
@@ -199,6 +218,8 @@ type deletion struct{ error }
 func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 	if m.from == nil && cmp.Or(d.GetUrl(), m.to.GetUrl()) == m.to.GetUrl() { // for all that is known, it returns to where it was
 		return nil
+	} else if m.from.GetUrl() == m.to.GetUrl() && d.GetClosed() && !hasOnlyCopies(d) { // no store has anything to do there
+		return nil
 	}
 	try := func(order *api.DeliveryOrder) error { return m.try(ctx, d, order) }
 	brief, cancel := context.WithTimeout(ctx, oldPatience)
@@ -212,28 +233,38 @@ func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 	switch probe := "/.tess-parts/" + rand.Text(); {
 	case missing != nil && (atOld || hasOnlyCopies(d) && !deleted):
 		err = missing
+	case missing != nil && !m.anyOld:
+		return errUnseen
 	case missing != nil: // its owner has deleted it
-	case atOld && d.GetClosed():
-		err = try(&api.DeliveryOrder{Destination: m.to, CopyOf: m.from})
-	case atOld && (try(&api.DeliveryOrder{Destination: m.to, Folder: probe, Claim: true}) != nil || try(&api.DeliveryOrder{Destination: m.from, Folder: probe}) != nil):
+	case atOld && !d.GetClosed() && (try(&api.DeliveryOrder{Destination: m.to, Folder: probe, Claim: true}) != nil || try(&api.DeliveryOrder{Destination: m.from, Folder: probe}) != nil):
 		// So the two urls are not doors to one storage.
 		return fmt.Errorf("task %d is being delivered to %s, so the copy at the new url may lack jobs: let that end or give it up, and copy again; "+
 			"or else put the old url out of the stores' reach before you copy for the last time", d.GetTask(), d.To())
-	case d.GetClosed() && d.GetStopped() == "":
-		finished := &api.Finished{Task: d.GetTask()} // with no retry, it has had only one manifest
-		if finished.Committed, err = m.count(d.GetTask(), 1, func(job *queue.Job) bool { return !job.Plan.GetIntermediate() }); err == nil {
-			err = try(&api.DeliveryOrder{Destination: m.to, Finished: finished})
-		}
-	case hasOnlyCopies(d) && !atOld:
-		order := &api.DeliveryOrder{Destination: m.to}
-		if order.Dropped, err = m.count(d.GetTask(), 0, func(job *queue.Job) bool { return job.History.GetDropped() && job.Output() != nil }); err == nil {
-			err = try(order)
-		}
+	case d.GetClosed() || !atOld:
+		err = m.checkWhole(ctx, d, atOld)
 	}
 	if err != nil {
 		return leftBehind(d, err)
 	}
 	return nil
+}
+
+// checkWhole has a folder compared with the old one. A store that cannot see both compares it with what the log knows of it.
+func (m move) checkWhole(ctx context.Context, d *queue.Delivery, atOld bool) (err error) {
+	order := &api.DeliveryOrder{Destination: m.to}
+	if atOld {
+		order.CopyOf = m.from
+	}
+	if d.GetClosed() && d.GetStopped() == "" {
+		order.Finished = &api.Finished{Task: d.GetTask()} // with no retry, it has had only one manifest
+		order.Finished.Committed, err = m.count(d.GetTask(), 1, func(job *queue.Job) bool { return !job.Plan.GetIntermediate() })
+	} else if hasOnlyCopies(d) {
+		order.Dropped, err = m.count(d.GetTask(), 0, func(job *queue.Job) bool { return job.History.GetDropped() && job.Output() != nil })
+	}
+	if err != nil {
+		return err
+	}
+	return m.try(ctx, d, order)
 }
 
 // count returns how many of a task's committed jobs are of some kind, or 0 if it has had too few retries.

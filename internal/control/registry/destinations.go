@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -16,13 +17,20 @@ import (
 func (s *Service) checkMoves(ctx context.Context, next *api.Layout) error {
 	state, err := s.latest(ctx)
 	for _, to := range next.GetDestinations() {
-		if from := state.GetDirectory().Destination(to.GetName()); err == nil && from.GetUrl() != to.GetUrl() && s.MayMoveDestination != nil {
+		if from := state.GetDirectory().Destination(to.GetName()); err == nil && isMove(state.GetDirectory(), from, to) && s.MayMoveDestination != nil {
 			if err := s.MayMoveDestination(ctx, from, to); err != nil {
 				return connect.NewError(connect.CodeFailedPrecondition, err)
 			}
 		}
 	}
 	return err
+}
+
+// isMove counts a path that a store is no longer to use, since it may be another disk for the other stores.
+func isMove(d *api.Directory, from, to *api.Destination) bool {
+	return from.GetUrl() != to.GetUrl() || path.IsAbs(to.GetUrl()) && slices.ContainsFunc(d.Servers(api.Role_ROLE_STORE, ""), func(n *api.Node) bool {
+		return from.ReachedBy(n.GetName()) && !to.ReachedBy(n.GetName())
+	})
 }
 
 // keepsOnlyCopies refuses a change after which no store that stays could read a destination that some task drops its copies to.

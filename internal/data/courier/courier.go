@@ -182,8 +182,11 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		if t.markSeen, t.folder = true, t.folder.Made(); t.order.GetManifestOf() != 0 {
 			return nil, t.putManifest(ctx, rest)
 		} else if t.order.GetCopyOf() != nil {
-			return nil, d.look(ctx, t.patience(), t.checkCopy)
-		} else if t.order.GetFinished() != nil {
+			if err := d.look(ctx, t.patience(), t.checkCopy); !errors.Is(err, errNoOriginal) {
+				return nil, err
+			}
+		}
+		if t.order.GetFinished() != nil {
 			return nil, t.checkFinished(ctx)
 		} else if t.order.GetDropped() > 0 {
 			return nil, t.folder.CheckCount(ctx, listName(""), int(t.order.GetDropped()))
@@ -208,12 +211,19 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 	return consigned, t.folder.Flush(slices.Concat(names...)...)
 }
 
+// errNoOriginal says that a store has the disk or the credentials of only the new place.
+var errNoOriginal = errors.New("the old folder is not seen from here")
+
 func (t *trip) checkCopy(ctx context.Context) error {
-	original, err := t.destination(t.order.GetCopyOf())
-	if err != nil {
-		return nil //nolint:nilerr // this store may have credentials only for the new place
+	old, err := t.destination(t.order.GetCopyOf())
+	if err != nil || old.cfg.GetUrl() == t.order.GetDestination().GetUrl() {
+		return errNoOriginal
 	}
-	return t.folder.CheckCopy(ctx, original.In(t.order.GetFolder(), t.moved), results.ManifestName)
+	original := old.In(t.order.GetFolder(), t.moved)
+	if _, err := original.Size(ctx, results.MarkName); err != nil {
+		return errNoOriginal
+	}
+	return t.folder.CheckCopy(ctx, original, results.ManifestName)
 }
 
 // checkMark keeps a task out of another's folder. The mark is made once, so it also shows that this store sees the same storage as the others.

@@ -26,10 +26,17 @@ func (f *Folder) CheckCopy(ctx context.Context, original *Folder, last string) e
 	}
 	began, folders := time.Now(), []string{""}
 	for i := 0; i < len(folders) && (i < leastCompared || time.Since(began) < compareFor); i++ {
-		wanted, _ := original.backend.list(ctx, path.Join(original.path, folders[i]))
+		wanted, err := original.backend.list(ctx, path.Join(original.path, folders[i]))
+		if refusesListings(err) || errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return fmt.Errorf("the old folder cannot be compared with it: %s", err.Error())
+		}
 		names, err := f.backend.list(ctx, path.Join(f.path, folders[i]))
-		if f.moved(); err != nil && !errors.Is(err, fs.ErrNotExist) || f.IsSpread() { // not all storage can be listed
+		if f.moved(); refusesListings(err) || f.IsSpread() {
 			return ctx.Err()
+		} else if unlessGone(err) != nil {
+			return err
 		}
 		has := map[string]bool{}
 		for _, name := range names {
@@ -51,7 +58,11 @@ func (f *Folder) CheckCopy(ctx context.Context, original *Folder, last string) e
 // CheckCount fails if a subfolder has fewer entries than some. It passes over storage that cannot be listed whole.
 func (f *Folder) CheckCount(ctx context.Context, subfolder string, least int) error {
 	names, err := f.backend.list(ctx, path.Join(f.path, subfolder))
-	if unlessGone(err) == nil && !f.IsSpread() && len(names) < least {
+	switch {
+	case refusesListings(err) || f.IsSpread():
+	case unlessGone(err) != nil:
+		return err
+	case len(names) < least:
 		return fmt.Errorf("it has %d of the %d files of %s", len(names), least, subfolder)
 	}
 	return ctx.Err()

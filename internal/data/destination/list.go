@@ -30,6 +30,12 @@ func (f *Folder) Find(ctx context.Context, pick func(entry string) bool) (string
 	return "", unlessGone(err)
 }
 
+// refusesListings tells a server that gives none from one that has failed.
+func refusesListings(err error) bool {
+	code := status(err)
+	return code == http.StatusMethodNotAllowed || code == http.StatusNotImplemented || code == http.StatusForbidden
+}
+
 func entryName(name string, isFolder bool) string {
 	if isFolder {
 		return name + "/"
@@ -52,7 +58,7 @@ func (d directory) list(_ context.Context, folder string) (names []string, err e
 
 func (d *webDAV) list(ctx context.Context, folder string) (names []string, _ error) {
 	found, err := d.call(ctx, request{method: "PROPFIND", url: d.url(folder), header: http.Header{"Depth": {"1"}}})
-	if code := status(err); code == http.StatusMethodNotAllowed || code == http.StatusNotImplemented || code == http.StatusForbidden {
+	if refusesListings(err) {
 		if _, err := d.call(ctx, request{method: http.MethodHead, url: d.url(folder)}); status(err) == http.StatusNotFound {
 			return nil, err
 		}
