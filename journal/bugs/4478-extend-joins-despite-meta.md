@@ -10,8 +10,11 @@
 A total that grows is accepted, since that is how a second era is added. A total is known by its key, such as `sumw` or `nevents`; any other key costs only the refusal.
 Keeping the samples apart was rejected, since the old files would still get the new cross section.
 
-Two samples whose only metadata is a total, the second's being larger, are typed exactly as two eras are. They are joined, as the manual says and the command prints.
+**Second fix.** A total is also refused if the new files' own dataset already has that much, since it then cannot count the old files too.
 
-**Test.** `TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame`.
+**Still open** if the new files had no total before. Two samples, the second's total being larger, are then typed exactly as two eras are, and are joined, as the command prints.
+Refusing every changed total was built and run. It failed the case of 3314, which adds a second era with `--meta sumw=4` as release 0.7 tells users to, so it was dropped.
+
+**Test.** `TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame`. `TestAnExtensionDoesNotTakeAnotherSamplesTotalForTheSum` is expected to fail.
 
 **Cost.** A flag and a field of the request. Correcting a value in an extension needs that flag.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // eras makes a dataset of one file for each name, which holds that name.
@@ -88,6 +89,21 @@ func TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame(t *testing.T) {
 	}
 	g.Run("dataset", "add", "inherited", "--from-task", g.skim("signal"))
 	g.refuses("would give them xsec=2", extend("inherited", late, "--meta=xsec=2")...)
+
+	g.Run("dataset", "add", "late", "late", "--meta=sumw=1.8e1")
+	g.Run("dataset", "add", "totals", "--from-task", early, "--meta=sumw=9")
+	late = g.skim("late")
+	g.refuses("would give them sumw=18", extend("totals", late, "--meta=sumw=18")...)
+	g.Run(extend("totals", late, "--meta=sumw=27")...)
+}
+
+func TestAnExtensionDoesNotTakeAnotherSamplesTotalForTheSum(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.eras("signal", "background")
+	g.Run("dataset", "add", "mc", "--from-task", g.skim("signal"), "--meta=sumw=9")
+	_, said, code := g.Try("dataset", "add", "mc", "--extend", "--from-task", g.skim("background"), "--meta=sumw=500")
+	bugtest.Shows(t, code == 0 && strings.Contains(said, "are one sample"), "4478: another sample's larger total is taken for the sum of both", said)
 }
 
 func TestNoMergeAddsUpTwoInputTasksThatReadOneFile(t *testing.T) {

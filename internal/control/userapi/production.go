@@ -185,6 +185,13 @@ func isGrownTotal(key, old, now string) bool {
 	return totalKey.MatchString(key) && errBefore == nil && errAfter == nil && after >= before
 }
 
+// isOwnTotal reports whether some of the new files already have as much as is given for all, which then cannot count the old ones.
+func isOwnTotal(added []*results, key, given string) bool {
+	return slices.ContainsFunc(added, func(all *results) bool {
+		return slices.ContainsFunc(all.variants.List, func(v *catalog.Variant) bool { return isGrownTotal(key, given, v.GetMeta()[key]) })
+	})
+}
+
 // checkMeta refuses an extension whose metadata may describe only its new files, since it would replace that of the old ones too.
 func (p *production) checkMeta(added []*results) error {
 	base := p.base.GetSeal().GetVariants()
@@ -198,7 +205,7 @@ func (p *production) checkMeta(added []*results) error {
 	for _, v := range base {
 		meta := split.Overlaid(v.GetMeta(), p.base.GetDataset().GetMeta())
 		for _, key := range slices.Sorted(maps.Keys(meta)) {
-			if now, given := p.req.GetMeta()[key]; given && now != meta[key] && !isGrownTotal(key, meta[key], now) {
+			if now, given := p.req.GetMeta()[key]; given && now != meta[key] && (!isGrownTotal(key, meta[key], now) || isOwnTotal(added, key, now)) {
 				return invalid("files of %s have %s=%s, and --meta would give them %[2]s=%[4]s too. If the new files are another sample, "+
 					"add them under a name of their own, and give a task both with --dataset. If the new value is for all, add --replace-meta", p.base.Ref(), key, meta[key], now)
 			}
