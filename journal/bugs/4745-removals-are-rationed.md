@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [4611](4611-withdrawals-have-no-limit.md) has every removal wait its turn, though only that of a shared version can withdraw anything.
 
-**Fix.** None. Nothing fails and no promise is broken, so we count it as a cost of that fix, and the changelog states the rate. Waiting only for a restricted version would end it.
+**Fix.** A removal waits only if some version of the name is restricted, and has a group of readers other than the one that owns it. Only those can lose it.
 
-**Test.** None.
+**Test.** `TestRemovingADatasetThatNobodyCanLoseIsNotRationed`.
 
-**Cost.** As above.
+**Cost.** One more read for each removal. Uploads and outputs that a user's groups can read are still removed at one a second, after 60.

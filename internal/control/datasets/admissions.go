@@ -67,16 +67,20 @@ func lapsedShares(r pebble.Reader, name string) (shares []uint64, _ error) {
 	}
 	versions, err := catalog.EveryVersion(r, name)
 	for _, h := range versions {
-		if !h.GetRemoved() || !h.GetSeal().GetRestricted() {
-			continue
-		}
-		for _, group := range slices.Compact(slices.Sorted(slices.Values(h.Readers()))) {
-			if group != h.GetDataset().GetGroup() && (last.GetRemoved() || !slices.Contains(last.Readers(), group)) {
+		for _, group := range mayLapse(h) {
+			if h.GetRemoved() && (last.GetRemoved() || !slices.Contains(last.Readers(), group)) {
 				shares = append(shares, api.ShareID(h.Ref(), group))
 			}
 		}
 	}
 	return shares, err
+}
+
+// mayLapse lists the groups that can lose a version by its removal.
+func mayLapse(h *catalog.Header) []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(h.Readers()))), func(group string) bool {
+		return !h.GetSeal().GetRestricted() || group == h.GetDataset().GetGroup()
+	})
 }
 
 // withdraw ends the capabilities of the shares that list finds.
@@ -98,4 +102,14 @@ func (svc *Service) awaitWithdrawing(ctx context.Context) error {
 		return connect.NewError(connect.CodeUnavailable, errors.New("you are removing or unsharing more than one dataset a second"))
 	}
 	return nil
+}
+
+// awaitRemoving is awaitWithdrawing, if some version of a name has a share that lapsedShares could list.
+func (svc *Service) awaitRemoving(ctx context.Context, ref string) error {
+	name, _, _ := strings.Cut(ref, "@")
+	versions, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) ([]*catalog.Header, error) { return catalog.EveryVersion(r, name) })
+	if err != nil || !slices.ContainsFunc(versions, func(h *catalog.Header) bool { return len(mayLapse(h)) > 0 }) {
+		return err
+	}
+	return svc.awaitWithdrawing(ctx)
 }

@@ -246,7 +246,7 @@ func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetReq
 	if len(req.GetKey()) > frontend.MaxKey {
 		return nil, invalid("the key is too long")
 	}
-	if err := svc.awaitWithdrawing(ctx); err != nil {
+	if err := svc.awaitRemoving(ctx, req.GetName()); err != nil {
 		return nil, err
 	}
 	caller := callerOf(ctx)

@@ -1,9 +1,11 @@
 package datasets_test
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 )
@@ -109,4 +111,16 @@ func TestAProductionKnowsFilesByContentAndDescent(t *testing.T) {
 	cutflow := over(first, "cutflow.txt")
 	g.Run(join(ofFirst, cutflow)...)                    // one job has divided its events between two outputs
 	g.Run(join(cutflow, over(later, "cutflow.txt"))...) // two outputs happen to be equal
+}
+
+// Bug 4745. At one a second, these removals would take ten minutes.
+func TestRemovingADatasetThatNobodyCanLoseIsNotRationed(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.eras("d")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for range 660 {
+		must(g.Admin.Datasets.RemoveDataset(ctx, &api.RemoveDatasetRequest{Name: "d@1", Key: "once"}))(t)
+	}
 }
