@@ -1,6 +1,7 @@
 package datasets
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -93,10 +94,10 @@ func (svc *Service) Vouch(ctx context.Context, req *api.VouchRequest) (*api.Vouc
 
 // askHashes returns the answers of those origins that give one.
 func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.File, round string) map[string]*api.HashResponse {
-	return svc.askEach(ctx, origins, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round})
+	return svc.askEach(ctx, origins, f, nil, round)
 }
 
-func (svc *Service) askEach(ctx context.Context, origins []*api.Node, req *api.HashRequest) map[string]*api.HashResponse {
+func (svc *Service) askEach(ctx context.Context, origins []*api.Node, f *api.File, adler32 *uint32, round string) map[string]*api.HashResponse {
 	ctx, cancel := context.WithTimeout(ctx, hashPatience)
 	defer cancel()
 	answers := map[string]*api.HashResponse{}
@@ -104,7 +105,8 @@ func (svc *Service) askEach(ctx context.Context, origins []*api.Node, req *api.H
 	var all sync.WaitGroup
 	for _, origin := range origins {
 		all.Go(func() {
-			answer, err := svc.archiveAt(origin).Hash(ctx, req)
+			replica := &api.File{Path: cmp.Or(f.GetPathsAt()[origin.GetName()], f.GetPath()), Size: f.GetSize(), Adler32: adler32}
+			answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: replica, Round: round})
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()

@@ -19,8 +19,8 @@ import (
 
 // finalHashes is askHashes, once all the readings have ended. A copy that has the checksum, if there is one, need show no more.
 func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api.File, adler32 *uint32) []*api.HashResponse {
-	for req := (&api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: adler32}, Round: rand.Text()}); ; {
-		if answers := slices.Collect(maps.Values(svc.askEach(ctx, origins, req))); !slices.ContainsFunc(answers, (*api.HashResponse).GetPending) {
+	for round := rand.Text(); ; {
+		if answers := slices.Collect(maps.Values(svc.askEach(ctx, origins, f, adler32, round))); !slices.ContainsFunc(answers, (*api.HashResponse).GetPending) {
 			return answers
 		}
 	}
@@ -32,7 +32,7 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 	comparing.SetLimit(aheadTurns)
 	for _, f := range files {
 		hadSay := f.Adler32 == nil && len(f.GetHash()) > 0 && len(f.GetOrigins()) > 0 && len(holders(search.staying, f)) > 0
-		if _, done := search.alike.Load(f.GetId()); done || hadSay || len(holders(search.drained, f)) == 0 {
+		if _, done := search.alike.Load(f.GetId()); done || hadSay || len(search.leavers(f)) == 0 {
 			continue
 		}
 		comparing.Go(func() error {
@@ -49,6 +49,11 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 	return ""
 }
 
+// leavers returns the draining origins that are expected to have a file, under any path.
+func (search *strandedSearch) leavers(f *api.File) []*api.Node {
+	return append(holders(search.drained, f), slices.DeleteFunc(slices.Clone(search.drained), func(n *api.Node) bool { return f.GetPathsAt()[n.GetName()] == "" })...)
+}
+
 // outlastsDrain reports whether the staying origins have what the draining ones can still give of a file.
 func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f *api.File) bool {
 	staying := svc.finalHashes(ctx, search.staying, f, f.Adler32)
@@ -58,8 +63,11 @@ func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f
 	if stays(f.GetHash()) || slices.ContainsFunc(staying, (*api.HashResponse).GetFits) {
 		return true
 	}
-	drained := holders(search.drained, f)
+	drained := search.leavers(f)
 	leaving := svc.finalHashes(ctx, drained, f, f.Adler32)
+	if f.Adler32 != nil && slices.ContainsFunc(leaving, func(a *api.HashResponse) bool { return len(a.GetHash()) > 0 && !a.GetFits() }) {
+		staying = svc.finalHashes(ctx, search.staying, f, nil) // an origin of release 0.7 gives its hash whatever its checksum
+	}
 	return len(leaving) == len(drained) && !slices.ContainsFunc(leaving, func(a *api.HashResponse) bool {
 		isTheFile := len(a.GetHash()) > 0 && (len(f.GetHash()) == 0 || bytes.Equal(a.GetHash(), f.GetHash()))
 		return a.GetFailed() || a.GetFits() && !stays(a.GetHash()) || isTheFile && !stays(a.GetHash())

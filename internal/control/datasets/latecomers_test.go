@@ -120,3 +120,22 @@ func TestADrainWaitsForADiskThatIsAway(t *testing.T) {
 	g.Run("admin", "forget", "origin-0", "disk")
 	g.awaitProblem("")
 }
+
+// Bug 4844.
+func TestADrainCountsADatasetThatIsAddedAfterItsCheck(t *testing.T) {
+	t.Parallel()
+	g, later := start(t, func(*api.Settings) {}), t.TempDir()
+	g.Write(g.Archive, "only", []byte("1"))
+	g.Write(g.Archive, "both", []byte("2"))
+	g.Write(later, "both", []byte("2"))
+	g.addOrigin("later", later)
+	g.Run("admin", "node", "drain", "origin-0")
+	g.awaitProblem("")
+	g.add("both")
+	g.awaitProblem("")
+	g.add("only")
+	if _, _, code := g.Try("grid", "--check"); code == 0 {
+		t.Error("the check has passed")
+	}
+	g.refuses(`"only" of the dataset`, "admin", "node", "remove", "origin-0")
+}

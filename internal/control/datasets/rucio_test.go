@@ -87,6 +87,24 @@ func TestAReplicaWithAnotherPathStandsInForADamagedOne(t *testing.T) {
 	g.add("9d") // which b is not expected to have
 }
 
+// Bug 4845.
+func TestADrainReadsEachReplicaByItsOwnPath(t *testing.T) {
+	t.Parallel()
+	g, a, b := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir(), t.TempDir()
+	file := remotetest.RucioFile{Name: "f", Content: "good", RSEs: []string{"A", "B"}, Folders: map[string]string{"A": "9d/", "B": "raw/"}}
+	server, cert := g.serveTLS(&remotetest.Rucio{Collections: map[string][]remotetest.RucioFile{"set": {file}}})
+	g.Write(a, "9d/f", []byte("goof"))
+	g.Write(b, "raw/f", []byte("good"))
+	g.Write(g.Archive, "other", nil)
+	g.addOrigin("a", a, "--rucio", g.rucioFile(server, "A", "prefix: /pnfs/A/rucio\ncert: "+cert))
+	g.addOrigin("b", b, "--rucio", g.rucioFile(server, "B", "prefix: /pnfs/B/rucio\ncert: "+cert))
+	g.add("rucio:data:set")
+	g.refuses("the same bytes", "admin", "node", "remove", "b")
+	g.Write(a, "9d/f", []byte("good"))
+	g.Run("admin", "node", "remove", "a")
+	g.refuses("the same bytes", "admin", "node", "remove", "b")
+}
+
 // The whole path of a grid site: Rucio names the files, tokens are renewed, and the files are on tape.
 func TestJobsOverFilesOnTapeShareTheirRecalls(t *testing.T) {
 	t.Parallel()

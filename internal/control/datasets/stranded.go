@@ -1,6 +1,7 @@
 package datasets
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ type strandedSearch struct {
 	anyDown          bool
 	abandon          func()
 	alike            *sync.Map // the ids of the files whose copies have been compared, in this search or those before it
+	cleared          sync.Map  // the datasets in which nothing has been found
 
 	done    chan struct{}
 	problem string
@@ -86,11 +88,24 @@ func (s *Stranded) Problem(ctx context.Context, nodes []*api.NodeState) string {
 	}
 	select {
 	case <-search.done:
-		return search.problem
+		return s.presentProblem(ctx, search)
 	case <-ctx.Done():
 	case <-time.After(strandedHold):
 	}
 	return stillLooking + wanted.leaving
+}
+
+// presentProblem brings a search that has ended up to date with the datasets that have been added since it began.
+func (s *Stranded) presentProblem(ctx context.Context, search *strandedSearch) string {
+	if search.problem != "" {
+		return search.problem
+	}
+	ctx, cancel := context.WithTimeout(ctx, strandedHold)
+	defer cancel()
+	if _, problem, err := s.Service.strandedOfDatasets(ctx, search); err == nil && ctx.Err() == nil {
+		return problem
+	}
+	return stillLooking + search.leaving // the next search takes them in
 }
 
 // MayRemove refuses the removal of an origin that still answers, unless the others have its files. One that is down may be lost for good.
@@ -102,17 +117,22 @@ func (s *Stranded) MayRemove(ctx context.Context, nodes []*api.NodeState, name s
 	}
 	leaver := proto.CloneOf(nodes[i])
 	leaver.Node.Draining = true
-	return s.verdict(s.Problem(ctx, slices.Replace(slices.Clone(nodes), i, i+1, leaver)), name)
+	problem := s.Problem(ctx, slices.Replace(slices.Clone(nodes), i, i+1, leaver))
+	return s.verdict(problem, name, func(last *strandedSearch) string { return s.presentProblem(ctx, last) })
 }
 
 // verdict lets a check that has passed stand for a search that is still running, since that may take hours.
-func (s *Stranded) verdict(problem, name string) error {
+func (s *Stranded) verdict(problem, name string, since func(*strandedSearch) string) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch running := strings.HasPrefix(problem, stillLooking); {
-	case problem == "", running && s.last != nil && s.last.problem == "":
+	last := s.last
+	s.mu.Unlock()
+	if strings.HasPrefix(problem, stillLooking) && last != nil && last.problem == "" {
+		problem = since(last)
+	}
+	switch {
+	case problem == "":
 		return nil
-	case running:
+	case strings.HasPrefix(problem, stillLooking):
 		return connect.NewError(connect.CodeUnavailable, errors.New(problem))
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s. Drain %s and wait for `tess grid --check` to pass, or to give such files up, stop it first", problem, name))
@@ -156,14 +176,26 @@ func (s *Stranded) searchFor(wanted *strandedSearch) *strandedSearch {
 }
 
 func (svc *Service) findStranded(ctx context.Context, search *strandedSearch) (problem string, _ error) {
+	datasets, problem, err := svc.strandedOfDatasets(ctx, search)
+	if problem != "" || err != nil {
+		return problem, err
+	}
+	return svc.strandedOfTasks(ctx, search, datasets)
+}
+
+// strandedOfDatasets looks at those that a search has yet to clear, and returns all.
+func (svc *Service) strandedOfDatasets(ctx context.Context, search *strandedSearch) (_ []*catalog.Header, problem string, _ error) {
 	datasets, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (all []*catalog.Header, err error) {
 		err = catalog.List(r, func(h *catalog.Header) { all = append(all, h) })
 		return all, err
 	})
 	if err != nil {
-		return "", err
+		return nil, "", err
 	}
 	for _, h := range datasets {
+		if _, cleared := search.cleared.Load(h.Ref()); cleared {
+			continue
+		}
 		for from := uint64(0); from < h.GetDataset().GetFiles(); from += catalog.PageSize {
 			if problem, err = svc.strandedAmong(ctx, search, "the dataset "+h.Ref(), func(r pebble.Reader) (ids []uint64, err error) {
 				err = h.Members(r, from, func(m catalog.Member) (bool, error) {
@@ -171,12 +203,13 @@ func (svc *Service) findStranded(ctx context.Context, search *strandedSearch) (p
 					return len(ids) < catalog.PageSize, nil
 				})
 				return ids, err
-			}); problem != "" || err != nil {
-				return problem, err
+			}); problem != "" || err != nil || ctx.Err() != nil {
+				return nil, problem, cmp.Or(err, ctx.Err())
 			}
 		}
+		search.cleared.Store(h.Ref(), true)
 	}
-	return svc.strandedOfTasks(ctx, search, datasets)
+	return datasets, "", nil
 }
 
 // strandedOfTasks looks at the unfinished tasks whose datasets have been removed.
@@ -247,8 +280,9 @@ func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, o
 				return problem, nil
 			}
 		}
-		isNowhere := func(f *api.File) bool { return slices.Contains(nowhere, f) }
-		files, doubted = slices.DeleteFunc(files, isNowhere), slices.DeleteFunc(doubted, isNowhere)
+		// No listing has asked for a replica that has a path of its own, so such a file is judged by its bytes alone.
+		files = slices.DeleteFunc(files, func(f *api.File) bool { return len(f.GetPathsAt()) > 0 || slices.Contains(nowhere, f) })
+		doubted = slices.DeleteFunc(doubted, func(f *api.File) bool { return len(f.GetPathsAt()) == 0 && slices.Contains(nowhere, f) })
 	}
 	if err != nil {
 		return "", err
@@ -301,6 +335,13 @@ func (search *strandedSearch) inDoubt(r pebble.Reader, ids []uint64) (files []*a
 		past, err := catalog.PastOf(r, f)
 		if err != nil {
 			return nil, err
+		}
+		for _, n := range slices.Concat(search.staying, search.drained) {
+			if at, err := catalog.PathAt(r, f, n.GetName()); err != nil {
+				return nil, err
+			} else if at != "" && len(holders([]*api.Node{n}, f)) == 0 {
+				proto.Merge(f, &api.File{PathsAt: map[string]string{n.GetName(): at}})
+			}
 		}
 		if len(search.drained) > 0 || !slices.ContainsFunc(search.staying, func(n *api.Node) bool {
 			return slices.Contains(f.GetOrigins(), n.GetName()) && !slices.Contains(past.Gone, n.GetName())

@@ -1,18 +1,58 @@
 package datasets
 
 import (
+	"context"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+
+	"example.org/tess/api"
 )
 
 func TestARemovalTakesTheWordOfTheLastSearchWhileTheNextRuns(t *testing.T) {
-	if err := new(Stranded).verdict(stillLooking+"a", "a"); connect.CodeOf(err) != connect.CodeUnavailable {
+	nothingNew := func(*strandedSearch) string { return "" }
+	if err := new(Stranded).verdict(stillLooking+"a", "a", nothingNew); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("during the first search: %v", err)
 	}
 	checked := &Stranded{last: &strandedSearch{ended: time.Now().Add(-time.Hour)}}
-	if err := checked.verdict(stillLooking+"a", "a"); err != nil || connect.CodeOf(checked.verdict("no origin but a", "a")) != connect.CodeFailedPrecondition {
+	if err := checked.verdict(stillLooking+"a", "a", nothingNew); err != nil || connect.CodeOf(checked.verdict("no origin but a", "a", nothingNew)) != connect.CodeFailedPrecondition {
 		t.Errorf("after a check has passed: %v", err)
+	}
+	if err := checked.verdict(stillLooking+"a", "a", func(*strandedSearch) string { return "no origin but a" }); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("after a dataset has been added since: %v", err)
+	}
+}
+
+// A replacedCopy is an origin whose copy has not got the catalogue's checksum. One of release 0.7 is not told that checksum.
+type replacedCopy struct {
+	api.ArchiveHandler
+	hash string
+	old  bool
+}
+
+func (c replacedCopy) Hash(_ context.Context, req *api.HashRequest) (*api.HashResponse, error) {
+	if req.GetFile().Adler32 != nil && !c.old {
+		return &api.HashResponse{}, nil
+	}
+	return &api.HashResponse{Hash: []byte(c.hash)}, nil
+}
+
+// Bug 4846.
+func TestAnOldOriginCanBeDrainedOfAFileThatWasReplacedEverywhere(t *testing.T) {
+	svc := &Service{}
+	serve := func(c replacedCopy) []*api.Node {
+		_, handler := api.NewArchiveHandler(c)
+		server := httptest.NewTLSServer(handler)
+		t.Cleanup(server.Close)
+		svc.origins = server.Client()
+		return []*api.Node{{Name: server.URL, Address: server.Listener.Addr().String()}}
+	}
+	for stays, want := range map[string]bool{"new": true, "other": false} {
+		search := &strandedSearch{drained: serve(replacedCopy{hash: "new", old: true}), staying: serve(replacedCopy{hash: stays})}
+		if got := svc.outlastsDrain(t.Context(), search, &api.File{Path: "f", Adler32: new(uint32)}); got != want {
+			t.Errorf("where the copy that stays is %q, the drain passes: %v", stays, got)
+		}
 	}
 }
