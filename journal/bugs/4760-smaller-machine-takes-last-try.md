@@ -8,6 +8,6 @@
 
 **Fix.** Running out of that smaller disk costs no try, and the merge then waits for a larger machine.
 
-**Test.** `TestAMergeThatRanOutOfAMachinesWholeDiskWaitsForALargerOne` shows the wait. That the try is kept was shown only by the tester's script.
+**Test.** `TestAMergeThatRanOutOfAMachinesWholeDiskWaitsForALargerOne` shows the wait. `TestAMergeThatWasGivenLessDiskThanItAskedForKeepsItsTry` shows the rest.
 
 **Cost.** None.

@@ -28,6 +28,7 @@ import (
 
 // grid is a real log, queue, dispatcher and relay. The test plays the pilots and caches.
 type grid struct {
+	jobDisk int64 // what the next tasks ask for
 	*nodetest.Grid
 	*dispatch.Service
 	t           *testing.T
@@ -159,7 +160,7 @@ func (g *grid) submitProgram(program *api.Program, user string, memory int64, fi
 	}
 	spec := &api.TaskSpec{
 		Program: program,
-		Needs:   &api.Needs{Resources: &api.Resources{Cores: 1, MemoryBytes: memory}},
+		Needs:   &api.Needs{Resources: &api.Resources{Cores: 1, MemoryBytes: memory, DiskBytes: g.jobDisk}},
 	}
 	return g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
 		Info: &queue.Info{User: user, Spec: spec, Span: 1, Total: 1}, Pages: pages.Take(), Seal: &queue.Seal{},

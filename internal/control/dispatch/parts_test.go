@@ -50,3 +50,18 @@ func TestAMergeThatCannotReachItsPartsKeepsThemForAFewMoreTries(t *testing.T) {
 		p.tell(&api.Report{Id: b.GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Cause: api.Cause_CAUSE_OUT_OF_REACH})
 	}
 }
+
+func TestAMergeThatWasGivenLessDiskThanItAskedForKeepsItsTry(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 6})
+	p := g.pilot("p")
+	g.jobDisk = 600 << 20 // twice that is more than the pilot has
+	p.finishTwoPieces()
+	for _, want := range []api.Outcome{api.Outcome_OUTCOME_OUT_OF_DISK, api.Outcome_OUTCOME_STOPPED} {
+		id := p.take().GetId()
+		p.tell(&api.Report{Id: id, Outcome: api.Outcome_OUTCOME_OUT_OF_DISK})
+		runs := g.job(id.GetTask()).Earlier
+		if last := runs[len(runs)-1]; last.GetAttempt().GetOutcome() != want {
+			t.Fatalf("it is logged as %v, want %v", last, want)
+		}
+	}
+}

@@ -29,6 +29,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/outlier"
@@ -104,6 +105,9 @@ func openDisks(n *node.Node, cfg Config) (*disks.Set, error) {
 	claim := func(dir string) (release func(), _ error) {
 		if info, err := os.Stat(dir); err == nil && os.SameFile(info, own) && !ownTaken.Swap(true) {
 			return func() {}, nil // the node has done all this
+		}
+		if err := folder.CheckMounted(dir); errors.Is(err, folder.ErrUnmounted) {
+			return nil, err
 		}
 		lock, err := dirlock.Dir(dir)
 		if err == nil {

@@ -104,3 +104,44 @@ func TestACacheWhoseDrainIsCalledOffAnswersForItsSavesAgain(t *testing.T) {
 	r.setState(first, api.SetNodeStateRequest_STATE_ACTIVE)
 	r.awaitUnhanded(first, 1)
 }
+
+func TestSavesThatSeemOldAtTheStartGoOnlyIfTheirJobsHaveEnded(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	c, then := r.caches["cache-0"], time.Now().AddDate(0, 0, -30)
+	r.plant(attempt(0, 1), 1, c)
+	r.plant(attempt(1, 1), 1, c)
+	c.stop()
+	for _, name := range c.files() {
+		r.check(os.Chtimes(name, then, then))
+	}
+	r.start(c)
+	c.server.dropOld()
+	r.end(1)
+	waittest.Until(t, "the ended job's save to go", func() bool { return len(c.files()) < 2 })
+	r.mustResume(0, []uint32{1}, 1, 1)
+
+	c.stop()
+	c.server.began = then
+	if c.server.dropOld(); len(c.files()) > 0 {
+		t.Errorf("a server that has run for as long keeps %v", c.files())
+	}
+}
+
+func TestAStoreDropsAnEndedJobsSaveThoughNoOtherSaveWantsItsRoom(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 0)
+	n := r.Join(&api.Node{Name: "store", Role: api.Role_ROLE_STORE}, "")
+	s := NewOffsiteServer(n, n.Dir+"/checkpoints", func() (int64, int64) { return 0, 10 * limit })
+	r.Run(n, func(ctx context.Context) error { return n.Serve(ctx, s.Run) })
+	for job, size := range []int{100, 4 * limit} {
+		id := attempt(uint32(job), 1)
+		state := parceltest.Files{"state": make([]byte, size)}.Parcel(t)
+		waittest.Until(t, "a save", func() bool { return r.client.Save(t.Context(), r.capability(id), id, 1, state) == nil })
+	}
+	r.end(1)
+	waittest.Until(t, "the ended job's save to go", func() bool { return len(s.saveDir.versions(job{task: 1, job: 1})) == 0 })
+	if len(s.saveDir.versions(job{task: 1})) != 1 {
+		t.Error("the live job's went too")
+	}
+}

@@ -95,10 +95,10 @@ func (s *service) handOver(ctx context.Context, toPeers, toStores *liveness.Clie
 	}
 }
 
-// burdened reports whether the progress of jobs that have ended may be in the way.
+// burdened reports whether the progress of jobs that have ended may be in the way. On a store it always may, of an output.
 func (s *service) burdened() bool {
 	saves, parts := s.saveDir.crowded.Swap(false), s.parts.crowded.Swap(false)
-	return saves || parts || s.refusal.Load() != nil || s.doubts.Load().unmended
+	return s.role == api.Role_ROLE_STORE || saves || parts || s.refusal.Load() != nil || s.doubts.Load().unmended
 }
 
 func (s *service) draining() bool { return s.node.Directory().Node(s.node.Name).GetDraining() }

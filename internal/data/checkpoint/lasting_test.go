@@ -129,6 +129,7 @@ func TestProgressOutlastsAHold(t *testing.T) {
 	r.age(c, time.Duration(r.Directory().GetLayout().GetSettings().GetMaxWaitS()/r.Directory().Lease().Seconds()))
 	c.stop()
 	r.check(os.Chtimes(stale, time.Unix(1, 0), time.Unix(1, 0)))
+	r.end(1)
 	r.start(c)
 	waittest.Until(t, "the end of a save that no job can want", func() bool { _, err := os.Stat(stale); return err != nil })
 	r.mustResume(0, []uint32{1}, 1, 1)

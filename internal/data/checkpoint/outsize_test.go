@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"example.org/tess/internal/data/parcel/parceltest"
 )
@@ -60,4 +61,29 @@ func TestTwoAttemptsOutsizeSavesDoNotKeepOverHalfOfAStore(t *testing.T) {
 	if kept := v.versions(job{}); len(kept) != 1 || kept[0].Attempt != 2 {
 		t.Errorf("it keeps %v", kept)
 	}
+}
+
+func TestALargeSaveIsReplacedAfterItsStoreHasRestartedOrGrown(t *testing.T) {
+	var v *saveDir
+	dir, disk, onDisk := t.TempDir(), int64(10*limit), int64(0)
+	space := Space(func() (int64, int64) { return 0, disk - onDisk })
+	start := func() {
+		v = newSaveDir(dir, (disk-onDisk)/10, space)
+		v.spare, v.keepsLast = space.spare, true
+		if err := v.scan(time.Now()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	save := func(when string, serial uint64, size int) {
+		if err := keep(t, v, 0, serial, parceltest.Files{"state": make([]byte, size)}); err != nil {
+			t.Errorf("%s: %v", when, err)
+		}
+		onDisk = v.usedBytes()
+	}
+	start()
+	save("at first", 0, 4*limit)
+	start()
+	save("after a restart", 1, 4*limit)
+	disk *= 4
+	save("on a larger disk", 2, 12*limit)
 }

@@ -74,7 +74,7 @@ type saveDir struct {
 	spare func() int64
 	// keepsLast keeps a job's last save from giving way before it has been handed over.
 	keepsLast bool
-	crowded   atomic.Bool // a save has been refused for want of room
+	crowded   atomic.Bool // a save has been refused for want of room, or one is very old
 
 	mu      sync.Mutex // never held over a call to a disk
 	home    folder     // for new saves
@@ -87,12 +87,13 @@ type saveDir struct {
 	wanted  int64             // room for want of which saves were refused
 	used    int64             // with the saves that are still arriving
 	outsize int64             // the same, for those in the spare room
+	widest  int64             // the most spare room that there has been, with those saves left out
 }
 
 func newSaveDir(dir string, limit int64, room Room) *saveDir {
 	return &saveDir{
 		limit: limit, sync: durable.Sync, rename: durable.Rename, home: folder{dir, &disk{Disk: Disk{Dir: dir}, room: room}},
-		held: map[*disk]int{}, trash: map[*disk][]saved{}, jobs: map[job][]*saved{},
+		widest: spareLimits * limit, held: map[*disk]int{}, trash: map[*disk][]saved{}, jobs: map[job][]*saved{},
 	}
 }
 
@@ -144,6 +145,9 @@ func (v *saveDir) scanFolder(in folder, began time.Time) error {
 		v.add(s)
 		v.unlock()
 	}
+	v.mu.Lock()
+	v.widest += v.outsize // the limit was set by the room beside them
+	v.mu.Unlock()
 	return nil
 }
 
@@ -253,7 +257,7 @@ func (v *saveDir) mostOutsize(j job, spare int64) int64 {
 		replaced = all[len(all)-1].size
 	}
 	// The room that is measured on a disk is less by the saves, and that under a --size is not.
-	return min(spare, min((spare-v.outsize)/2, spareLimits*v.limit/2-v.outsize)+replaced)
+	return min(spare, min((spare-v.outsize)/2, v.widest/2-v.outsize)+replaced)
 }
 
 func (v *saveDir) reserveOutsize(j job, size int64) error {
@@ -263,12 +267,12 @@ func (v *saveDir) reserveOutsize(j job, size int64) error {
 	}
 	v.mu.Lock()
 	defer v.unlock()
+	v.widest = max(v.widest, spare) // the disk may have grown since the limit was set
 	for len(v.jobs[j]) > 1 && size > v.mostOutsize(j, spare) && size <= spare+v.outsize {
 		spare += v.jobs[j][0].size
 		v.remove(v.jobs[j][0])
 	}
 	if most := v.mostOutsize(j, spare); size > most {
-		v.crowded.CompareAndSwap(false, v.outsize > 0) // some may be of jobs that have ended
 		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, which grows with its --size", size, errPastLimit, max(most, v.limit/2))
 	}
 	v.count(size, +1)
@@ -326,7 +330,7 @@ func (v *saveDir) add(s *saved) {
 		o.moveTo(&v.outdone)
 	}
 	// mostOutsize has counted an earlier attempt's save as replaced.
-	for v.outsize > spareLimits*v.limit/2 && len(v.jobs[s.job]) > 1 && v.jobs[s.job][0].size > v.limit/2 && !s.unproved {
+	for v.outsize > v.widest/2 && len(v.jobs[s.job]) > 1 && v.jobs[s.job][0].size > v.limit/2 && !s.unproved {
 		v.remove(v.jobs[s.job][0])
 	}
 }
@@ -404,6 +408,14 @@ func (v *saveDir) expire(before time.Time) {
 			}
 		}
 	}
+}
+
+func (v *saveDir) holdsOlder(than time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.ContainsFunc([]*list.Element{v.last.Front(), v.handed.Front()}, func(e *list.Element) bool {
+		return e != nil && e.Value.(*saved).at.Before(than)
+	})
 }
 
 func (v *saveDir) usedBytes() int64 {

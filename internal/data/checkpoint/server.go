@@ -119,11 +119,22 @@ func (s *service) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(s.node.Directory().Lease()):
-			d := s.node.Directory()
-			maxWait := api.Duration(d.GetLayout().GetSettings().GetMaxWaitS())
-			for _, v := range s.saveDirs() {
-				v.expire(time.Now().Add(-maxWait).Add(-maxWait).Add(-lifeInLeases * d.Lease()))
-			}
+			s.dropOld()
+		}
+	}
+}
+
+// dropOld expires only what has grown old in this process. A file's date may come of a wrong clock, or of an outage
+// in which its job's own timers stood still. So for one that was found old, the leader is asked whether its job has ended.
+func (s *service) dropOld() {
+	d := s.node.Directory()
+	maxWait := api.Duration(d.GetLayout().GetSettings().GetMaxWaitS())
+	before := time.Now().Add(-maxWait).Add(-maxWait).Add(-lifeInLeases * d.Lease())
+	for _, v := range s.saveDirs() {
+		if s.began.Before(before) {
+			v.expire(before)
+		} else if v.holdsOlder(before) {
+			v.crowded.Store(true)
 		}
 	}
 }

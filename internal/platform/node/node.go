@@ -94,7 +94,7 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 			n.Close()
 		}
 	}()
-	if role == api.Role_ROLE_STORE {
+	if role == api.Role_ROLE_STORE || role == api.Role_ROLE_CACHE || role == api.Role_ROLE_SITE_CACHE {
 		if err := awaitMount(ctx, o.Dir, n.Log); err != nil {
 			return nil, err
 		}
