@@ -1,6 +1,6 @@
 # A server that started with its clock ahead deleted all its saves
 
-**Found by** an independent model tester of the core, by reading. A test confirmed it.
+**Found by** an independent model tester of the core, by reading. On processes, with the files dated back 30 days, a job went back to its start; it now goes on from its save.
 
 **How it showed.** A cache or store that found its saves dated over 15 days back deleted them a lease after its start, though their jobs were waiting. A wrong clock does that, and so does a long shutdown of the grid, during which no job's timer runs.
 
