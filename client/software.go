@@ -110,7 +110,7 @@ func (t *tree) searchSoftware(ctx context.Context, dir string, info *api.Softwar
 	if shown, _ := filepath.EvalSymlinks(info.GetPath()); shown != other { // it was built for somewhere else
 		return t.search(ctx)
 	}
-	others, err := t.otherPaths(ctx, other, info)
+	others, err := t.otherPaths(ctx, other, info, placed)
 	if err != nil {
 		return nil, err
 	}
