@@ -26,7 +26,7 @@ Jobs share the machine's network, so on a cloud they could read its credentials 
 - Port 53 stays open, since Google and Azure serve DNS at those addresses.
 
 A signal whose handler does not restart calls can still give `EINTR` to a non-blocking `connect`, in the moment before the supervisor has taken it. A blocking one may then not have begun, though Python takes it to be under way and gets `ENOTCONN`.
-Under a timer of 1 kHz on a busy machine, an independent model tester saw that in 2% to 7% of 1,500 calls of each kind (2290). The kernel's wait cannot be made deaf before the supervisor has the call. The fence's cost a connection was not measured.
+Under a timer of 1 kHz on a busy machine, an independent model tester saw that in 2% to 7% of 1,500 calls of each kind (2290). The kernel's wait cannot be made deaf before the supervisor has the call, but the tracer can [have it repeated](bugs/2290-signal-ended-a-connect.md). The fence's cost a connection was not measured.
 
 The same tester found that only `/proc/self/fd/N/` led to a local socket. `/dev/fd`, `cwd`, the process's own number and a socket's own `O_PATH` file now do too.
 

@@ -47,7 +47,7 @@ A root pilot's `--mount` of mode 0700 is rebuilt so that `nobody` can enter. We 
 
 In the last two that could still be 2205: a link deeper in the mount is pointed to a new folder. To spoil a run at each new entry would fail sound work beside busy scratch folders.
 So the supervisor keeps the host's folder open, has the tracer report missed names, and spoils only a run that misses one which the host has. Only those sandboxes pay for tracing names.
-Where jobs cannot be traced, the gap remains.
+An untraced run is [judged by the new names](bugs/2205-relinked-file-is-missing.md) that the folder has gained.
 
 ## Result
 

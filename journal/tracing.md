@@ -108,7 +108,7 @@ A second independent model tester ran 22 small programs traced, untraced and by 
   and `os.urandom` reads its own rest. Each was started again, and the task's other jobs then ran untraced too. To compare the bytes instead would pass a program that drops a rest
   and goes on with the same bytes, such as zeros. A second start is the smaller harm. The tracer has since come to [finish such calls](finished-calls.md).
 - **A socket's own time limit** (`SO_RCVTIMEO`) starts anew with each restart: a wait of 1 s took 6 s beside children that ended 0.5 s apart. To keep its `EINTR` would end that,
-  but a program with no handlers may take that for the end of its data. A late timeout is the smaller harm.
+  but a program with no handlers may take that for the end of its data. A late timeout is the smaller harm. A receiver now [polls for the time that is left](bugs/2291-ignored-signal-ended-a-wait.md).
 
 A file system that a job mounts itself counts like any other. A program that fills its own tmpfs on purpose needs `TESS_TRACE=0`.
 

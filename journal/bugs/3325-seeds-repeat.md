@@ -15,3 +15,6 @@
 **Cost.** Two fields in the log, behind this release's gate.
 
 **Between the counters.** Both now use one key, and tasks with `--entries` count down from the top, so no seed repeats until they meet (`TestTasksWithAndWithoutEntriesShareNoSeeds`). That takes 900 million in all, at 10,000 for each file.
+
+**After they meet.** An independent model tester read that plain tasks then go on into the numbers that tasks with `--entries` have set aside. That is so, and `docs/reference/limits.md` says it.
+To move plain tasks to a new key would share as many seeds on average with those tasks, and would also have generators repeat each other's, so it was not done.

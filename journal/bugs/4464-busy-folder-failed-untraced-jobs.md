@@ -6,8 +6,10 @@
 
 **Cause.** The fix of 2205 had come to check every attempt.
 
-**Fix.** That is undone for all folders but `/etc`, so [2205](2205-relinked-file-is-missing.md) is open for the rest. It needs a name that is added during a late attempt and that the job looks for, while this failed every such job.
+**Fix.** At first that was undone, which left [2205](2205-relinked-file-is-missing.md) open. Now a late attempt is kept if the kernel's cache of names shows that nobody has looked for a new one.
 
-**Test.** `TestALateUntracedAttemptThatMissesWhatTheHostHasAdded`.
+**Still open.** Where that cache cannot say, as on a tmpfs, such a job fails again with the cause. That is the price of never committing a run that has missed a name.
 
-**Cost.** None.
+**Test.** `TestANewNameThatNoProgramHasLookedForIsPassedOver`. `TestANewNameWhereTheKernelRemembersNone` is expected to fail.
+
+**Cost.** The folder's mount points are made on the pilot's disk, not in memory.

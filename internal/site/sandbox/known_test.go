@@ -2,8 +2,10 @@ package sandbox
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"testing"
 
 	"example.org/tess/internal/platform/bugtest"
@@ -78,4 +80,22 @@ func TestAJobThatIsNotIsolatedHasAnotherProcessConnect(t *testing.T) {
 	shell(t, c, fmt.Sprintf("echo 'cat </dev/tcp/127.0.0.1/%d' >%s", barred.Port(), profile))
 	must(t, exec.CommandContext(t.Context(), "bash", profile).Run()) // as the account's next login would
 	bugtest.Shows(t, calls.Load() > 0, "609: what is barred is reached", calls.Load())
+}
+
+func TestALocalSocketOfAJobThatIsNotIsolatedUnderALongDir(t *testing.T) {
+	h := newHost(t, Config{Dir: t.TempDir() + "/" + strings.Repeat("d", 100), NoNamespaces: true})
+	out := saidByPython(t, acquire(t, h, "ada"), `
+import os, socket
+try: socket.socket(socket.AF_UNIX).bind(os.environ["TMPDIR"] + "/listener")
+except OSError as e: print(e)`)
+	bugtest.Shows(t, out == "AF_UNIX path too long", "4860: no socket can be made in TMPDIR", out)
+}
+
+func TestANewNameWhereTheKernelRemembersNone(t *testing.T) {
+	site := open(t)
+	c := rebuilding(t, newHost(t, Config{Mounts: []string{site}}), site)
+	must(t, c.Ready())
+	put(t, site+"/another's", "")
+	_ = os.WriteFile(ownFolder(c.dir, site)+"/"+witness, nil, 0o644) // the cache then has it as missing no more; on a network's disk it never had
+	bugtest.Shows(t, c.Gained(false) != nil, "4464: a run that has looked for nothing is discarded", nil)
 }
