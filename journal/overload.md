@@ -102,6 +102,20 @@ In the first run one leader served throughout, so elections did not end the leas
 Pilots logged 118 times that a relay's answer was overdue, and 169 times that the relays heard no leader.
 
 The second row bounds what any rule about leases could gain. With almost no attempt lost, under 4% of the jobs committed, and hardly more programs ran.
-Over that whole run, warming included, the servers used 156 s of processor time and the pilots 80 s. So the servers' own work seems to fill most of the two cores. What they spend it on was not profiled, and is the next thing to look at.
+Over that whole run, warming included, the servers used 156 s of processor time and the pilots 80 s. So the servers' own work seems to fill most of the two cores. The next section has their profile.
 
 The last row's code is in [overload-strain.patch](overload-strain.patch). It shows no gain, so it is not in the product. Its report lacks a third of the jobs, and its history has 18 successful attempts, against 32 in the row before.
+
+## What the servers spend it on
+
+The same replay was held to four cores of a busy machine, and every server was profiled for a minute, in one run. It was saturated throughout, and committed 360 jobs in 100 s.
+
+| Processes | Seconds of processor time in that minute |
+|---|---|
+| 32 pilots, without their jobs | 44 |
+| 13 caches | 36 |
+| 5 matchmakers | 17 |
+| 12 relays, 3 stores and 2 origins | 17 |
+
+The guess was that some loop spins when answers are late. The profiles of the caches and matchmakers show none. The caches' largest part, a quarter, is writing and syncing saves, and the leader's dispatcher takes 7% of the matchmakers' time.
+So there is no one waste to remove, and nothing was changed. The pilots were not profiled.
