@@ -67,14 +67,7 @@ All of that tester's finds came from reading the code.
 A second comparison, with `bf86acd5`, gave 1,448, 1,623 and 1,568 jobs a second for 0.7.0, and 1,640, 1,675 and 1,605 with the fixes.
 
 In the table the medians are equal. In the worst run every role was slower, and the machine waited longest for its host's cores.
-These jobs send no files and save nothing, so they show neither the new checksums nor the new syncs. Those, and a night, have not been measured.
+These jobs send no files and save nothing, so they show neither the new checksums nor the new syncs.
 
-A third comparison, with `dd5a7b29`, also ran `tessbench cache serve --data 1GiB --duration 1s --servers tess`.
-
-| | 0.7.0 | With the fixes |
-|---|---|---|
-| Trivial jobs a second | 1,436; 1,380; 1,751 | 1,561; 1,538; 1,719 |
-| Whole files from a cache, in GB/s | 4.57; 4.55; 5.37 | 2.44; 2.49; 3.20 |
-| Ranges of 64 KiB, in GB/s | 2.25; 2.64; 2.83 | 1.79; 1.99; 2.08 |
-
-The caches' loss fits the fix of 3412, which encrypts each reply again.
+A third comparison, with `dd5a7b29`, and one of a night, with `140e8e7f`, are in [Performance](../docs/reference/performance.md#what-the-fixes-of-08-cost).
+The caches' loss there fits the fix of 3412, which encrypts each reply again. The night's extra CPU was not profiled.
