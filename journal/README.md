@@ -154,6 +154,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [What the testers of 0.7.0 and its fixes found](finds.md)
 - [From one job's exit to the next one's start](turnover.md)
 - [Checking the promises under load](promises.md)
+- [Where the promises fall short of the first aims](aims-and-promises.md)
 - [What the checker's warnings were](warnings.md)
 - [Figures up to release 0.4](figures-0.4.md)
 - [Figures from release 0.5 to the early builds of 0.7](figures-0.7.md)

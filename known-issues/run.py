@@ -19,8 +19,6 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 300
 SHOWS, GONE, BROKE = "expected failure", "did not show", "BROKE"
-# Some bugs are races, and a script's own waits can run out beside the others. So it gets this many more runs, alone.
-RUNS_ALONE = 3
 
 
 def run(script: Path, logs: Path) -> str:
@@ -62,8 +60,6 @@ def main() -> None:
     logs = Path(tempfile.mkdtemp(prefix="tess-known-issues-"))
     with ThreadPoolExecutor(options.j) as pool:
         verdicts = list(pool.map(lambda script: run(script, logs), chosen))
-    for _ in range(RUNS_ALONE):
-        verdicts = [v if v == SHOWS else run(script, logs) for v, script in zip(verdicts, chosen, strict=True)]
     print(*(f"{verdict}: {verdicts.count(verdict)};" for verdict in (SHOWS, GONE, BROKE)), "logs in", logs)
     sys.exit(verdicts.count(SHOWS) < len(verdicts))
 
