@@ -350,13 +350,13 @@ after = lambda task: print(task.result().GetEntries())""",
     )
 
 
-def session(folder, script):
+def session(folder, script, env):
     for name, text in FILES.items():
         (folder / "home" / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / "home" / name).write_text(text)
     tail = TAIL.replace("\n", "\n    ")
     (folder / "home/main.py").write_text(f"{HEAD}{script}\nif __name__ == '__main__':{tail}")
-    env = os.environ | {"HOME": str(folder / "tilde"), "PYTHONHASHSEED": "1"}
+    env = env | {"HOME": str(folder / "tilde"), "PYTHONHASHSEED": "1"}
     done = subprocess.run([sys.executable, "main.py"], cwd=folder / "home", env=env, capture_output=True, text=True)
     return done.stdout.strip() or done.stderr
 
@@ -364,8 +364,9 @@ def session(folder, script):
 @pytest.fixture(scope="module")
 def sessions(request, grid, tmp_path_factory):
     wanted = [item.callspec.params["name"] for item in request.session.items if "sessions" in item.fixturenames]
+    env = dict(os.environ)  # which no thread may read, since pytest removes a variable after each test
     with ThreadPoolExecutor(4) as pool:
-        yield {name: pool.submit(session, tmp_path_factory.mktemp("case"), CASES[name][0]) for name in wanted}
+        yield {name: pool.submit(session, tmp_path_factory.mktemp("case"), CASES[name][0], env) for name in wanted}
 
 
 @pytest.mark.parametrize("name", CASES)
