@@ -88,3 +88,9 @@ for `max_wait` fails. A task cannot be removed while another waits for it.
 |---|---|
 | `left_out` | `task`, `job`, `step`, `inputs` and `reason` of each step or job that was skipped, and each trial that `--max-jobs` cut short. Steps count from 0. Past 10,000 entries or 2 MiB, `more_left_out` counts the rest. Past 256 KiB of one job's, the reasons are only in its stderr. |
 | `code` | For each task and retry that made outputs: its command, and the hashes of what was sent and of its image. A private task's command is not given. Of a task that you may not see, you get only numbers and the hash of what was sent. |
+
+## A job with no match
+
+A tester saw `--glob h` pass over a job that had left no `h`, with `complete: true`, where a merge refuses. So do `--with`, `dataset add --from-task` and `get`. It is kept. A job that exits 0 without the file
+is just what a skim gives that kept nothing, and `--glob 1.png` or `--glob h_up.root` picks a few jobs on purpose. Refusing would stop such a chain in the night, and a direct `cat */h` gives the same files.
+Whoever knows that each job must make the file says so with `--output`, which fails the job that does not.

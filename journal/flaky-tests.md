@@ -67,3 +67,5 @@ An independent model reviewer listed the tests that had become laxer since 0.6.0
 | A test of surplus copies allows a third good one. | It stays so. A repair may rightly make one, and no promise forbids it. |
 | A relief is awaited only until the reserve is free, a Python case masks `TMPDIR`, staged bytes are counted with no reader, and the control benchmark's outputs have one byte. | They stay so. By reading, what each leaves out breaks no promise. |
 | CI runs fewer tests at once. | It stays so. Overload has [its own account](overload.md). |
+
+`test_a_session` in `test_checks.py` failed once with `KeyError: 'PYTEST_CURRENT_TEST'`. Its threads copied `os.environ` while pytest removed that variable. The fixture now copies it once, before they start.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -17,7 +18,15 @@ import (
 	"example.org/tess/internal/syntax/textfile"
 )
 
-var underscoredKey = regexp.MustCompile(`(?m)^(files_per_job|size_per_job|max_jobs|keep_steps|save_every|save_signal|no_hold|input_task|skip_failed|hard_time|whole_reads)\b`)
+var underscoredKey = func() *regexp.Regexp {
+	var keys []string
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[taskOptions]()) {
+		if key := field.Tag.Get("yaml"); strings.Contains(key, "-") {
+			keys = append(keys, strings.ReplaceAll(key, "-", "_"))
+		}
+	}
+	return regexp.MustCompile(`(?m)^(` + strings.Join(keys, "|") + `)\b`)
+}()
 
 // readTaskFile reads the options from a file, whose local paths are relative to its own folder.
 func readTaskFile(path string) (*taskOptions, error) {
@@ -153,8 +162,12 @@ func (s *settings) UnmarshalYAML(node *yaml.Node) error {
 		}
 		return s.checkOnce()
 	}
+	content, err := withMerged(node)
+	if err != nil {
+		return err
+	}
 	seen := map[string]bool{}
-	for pair := range slices.Chunk(node.Content, 2) {
+	for pair := range slices.Chunk(content, 2) {
 		if seen[pair[0].Value] {
 			return fmt.Errorf("line %d: %s is given twice", pair[0].Line, pair[0].Value)
 		}
@@ -170,4 +183,18 @@ func (s *settings) UnmarshalYAML(node *yaml.Node) error {
 		*s = append(*s, pair[0].Value+"="+strings.Join(values, ","))
 	}
 	return nil
+}
+
+// withMerged returns a mapping's keys and values, with those that its << stands for.
+func withMerged(node *yaml.Node) (content []*yaml.Node, _ error) {
+	if !slices.ContainsFunc(node.Content, func(n *yaml.Node) bool { return n.Tag == "!!merge" }) {
+		return node.Content, nil
+	}
+	var all map[string]yaml.Node
+	err := node.Decode(&all)
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		value := all[key]
+		content = append(content, &yaml.Node{Value: key, Line: value.Line}, &value)
+	}
+	return content, err
 }

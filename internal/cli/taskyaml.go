@@ -48,7 +48,7 @@ func checkTaskYAML(text []byte) error {
 		}
 		for _, name := range []string{"env", "labels", "each"} {
 			if node, given := options[name]; given {
-				if err := checkSettings(name, cmp.Or(node.Alias, &node)); err != nil {
+				if err := checkSettings(name, cmp.Or(node.Alias, &node), lines); err != nil {
 					return err
 				}
 			}
@@ -89,25 +89,41 @@ func checkFilled(options map[string]yaml.Node) error {
 
 var (
 	furtherSetting = regexp.MustCompile(`(?s)=.*[\s,;][A-Za-z_][\w.]*\s*=([^=]|$)`)
+	leadingSetting = regexp.MustCompile(`^[A-Za-z_][\w.]*=([^=]|$)`)
 	spacedName     = regexp.MustCompile(`^[^=]*\s[^=]*=`)
 )
 
 // checkSettings refuses several NAME=VALUE that YAML has made one text of, and a name with a space.
-func checkSettings(key string, node *yaml.Node) error {
+func checkSettings(key string, node *yaml.Node, lines []string) error {
 	for _, item := range append([]*yaml.Node{node}, node.Content...) {
 		text := item.Value
 		if item != node { // in a list, a comma is part of its value
 			text = strings.NewReplacer(",", "", ";", "").Replace(text)
 		}
 		switch {
-		case node.Kind == yaml.MappingNode:
-		case item.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0 && furtherSetting.MatchString(text):
-			return fmt.Errorf("line %d: %s could be one value or several: write each on its own line as NAME: VALUE", item.Line, key)
+		case node.Kind == yaml.MappingNode && !foldsSetting(item, lines):
+		case node.Kind == yaml.MappingNode, item.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0 && furtherSetting.MatchString(text):
+			return fmt.Errorf("line %d: %s could be one value or several: write each on its own line as NAME: VALUE, or put one in quotes", item.Line, key)
 		case spacedName.MatchString(text):
 			return fmt.Errorf("line %d: a name under %s has a space: write NAME: VALUE", item.Line, key)
 		}
 	}
 	return nil
+}
+
+// foldsSetting tells an unquoted value that goes on over a line which starts with NAME=.
+func foldsSetting(value *yaml.Node, lines []string) bool {
+	rest := value.Value
+	for n := value.Line - 1; value.Kind == yaml.ScalarNode && value.Style == 0 && n < len(lines); n++ {
+		var goesOn bool
+		if rest, goesOn = strings.CutPrefix(rest, lineText(value, lines[n], n == value.Line-1)); !goesOn || rest == "" {
+			break
+		}
+		if rest = strings.TrimSpace(rest); leadingSetting.MatchString(rest) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkCommas refuses a list such as [fit, --weights=a,b], whose spacing shows that a comma was meant as part of a word.

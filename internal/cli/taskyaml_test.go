@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,6 +30,9 @@ func TestATaskFileMeansWhatItSaysOrIsRefused(t *testing.T) {
 		{text: "command: a\nmax_jobs: '00'", refusal: "max-jobs must be"},
 		{text: "command: a\n<<: {save-every: 0s}", refusal: "save-every must be"},
 		{text: "command: a\njobs: [{cores: 0}]", refusal: "cores must be"},
+		{text: "command: a\nentries_per_step: 0", refusal: "entries-per-step must be"},
+		{text: "command: a\nenv:\n  A: 1\n    B=2\n", refusal: "line 3: env could be one value or several"},
+		{text: "command: a\r\njobs:\r\n- labels:\r\n    A: 1\r\n      2\r\n\r\n      B=2 # why\r\n", refusal: "labels could be one value or several"},
 
 		{text: "command: |\n  a \\\n  b # why\n", words: "a|b"},
 		{text: "command: [a,b,c]", words: "a|b|c"},
@@ -38,6 +42,8 @@ func TestATaskFileMeansWhatItSaysOrIsRefused(t *testing.T) {
 		{text: "command: a my\\ file\n  b\n# c \\\nname: d", words: "a|my file|b"},
 		{text: "command: >\n  a 'p #mu' x#y\n  b # the end\ncount: 010", words: "a|p #mu|x#y|b"},
 		{text: "command: a # why\nenv: {count: 0, W: 'a,b', E: ''}\nsave-every: 0.5s", words: "a"},
+		{text: "command: a\nstay_up: true\ndrop_copies: true\ndiscard_files: true", words: "a"},
+		{text: "command: a\nenv:\n  A: -D N=1\n    -D M=2\n  B:\n    x=1\n  C: '1\n    D=2'\n  E: a &&\n    n==2\n  F: x=1 # y=2\n  G:\n", words: "a"},
 	} {
 		path := filepath.Join(t.TempDir(), "task.yaml")
 		if err := os.WriteFile(path, []byte(c.text), 0o600); err != nil {
@@ -49,5 +55,20 @@ func TestATaskFileMeansWhatItSaysOrIsRefused(t *testing.T) {
 		case err == nil && strings.Join(o.Command, "|") != c.words:
 			t.Errorf("%q gave %q, want %s%s", c.text, o.Command, c.words, c.refusal)
 		}
+	}
+}
+
+func TestSettingsMayBeMergedFromOthers(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "task.yaml")
+	text := "command: a\nenv: &all {A: 1.10, B: [no, 010]}\njobs:\n- env:\n    A: 2\n    <<: *all\n- labels: {<<: [*all], C: <<}"
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	o, err := readTaskFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := fmt.Sprint([]string(o.Jobs[0].Env), []string(o.Jobs[1].Labels)); got != "[A=2 B=no,010] [A=1.10 B=no,010 C=<<]" {
+		t.Error(got)
 	}
 }

@@ -18,6 +18,8 @@
 | The counts were out of view on a narrow screen. | The bar gives way to them. |
 | The search ignored jobs' reasons. | It finds them. |
 
+**Still open.** A cancelled attempt stores no logs. Its end is logged at once, and keeping them needs a later report from its pilot, and so a new logged command. `TestACancelledJobKeepsItsLogs` is expected to fail.
+
 **Test.** In `internal/web`: `TestARetryThatHasBeenRetriedOffersNoRetry`, `TestAGroupMateIsOfferedNoCancel`, `TestAJobIsFoundByItsReason` and `TestADownloadGoesOnFromAnotherCopyOnlyIfItsStartWasSound`. The racer's log, the two texts and the narrow screen have no test.
 
 **Cost.** A job's page makes one more call while it has buttons. A download that goes on reads its start again.

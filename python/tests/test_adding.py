@@ -203,3 +203,22 @@ def test_a_group_that_one_range_lacks_does_not_wipe_out_the_others():
     for pair in ((some, more), (more.to_frame(), some.to_frame())):
         with pytest.raises(TypeError, match="fill_value=0"):
             adding.add(*pair)
+
+
+def test_histograms_of_counts_keep_their_variances():
+    bh = pytest.importorskip("boost_histogram")
+
+    def filled(x, weight=None, growth=False):
+        return bh.Histogram(bh.axis.Regular(2, 0, 2, growth=growth)).fill([x], weight=weight)
+
+    assert adding.add(filled(0), filled(0)).variances().tolist() == [2, 0]
+    assert adding.add(filled(0), filled(0, weight=3)).variances() is None
+    with pytest.raises(TypeError, match="give it fixed ones"):
+        adding.add(filled(0, growth=True), filled(7, growth=True))
+
+
+def test_sparse_arrays_are_added_as_dense_ones_are():
+    sparse = pytest.importorskip("scipy.sparse")
+    assert adding.add(*[sparse.csr_array(np.array([[100]], "i1"))] * 2).sum() == 200
+    with pytest.raises(TypeError, match="a boolean"):
+        adding.add(*[sparse.csr_array([[True]])] * 2)

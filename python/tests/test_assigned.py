@@ -6,7 +6,7 @@ import pickle
 import pytest
 from test_sending import RUN, SEND, python
 
-from tess import rootrandom, sending
+from tess import sending
 
 PACKAGE = """\
 import math, types
@@ -70,18 +70,33 @@ def test_roots_generators_draw_alike_in_two_jobs_only_if_they_have_seeds(tmp_pat
 import ROOT
 def make(seed): return ROOT.TRandom3(seed)
 seeded = ROOT.TRandom3(), ROOT.TRandom3(42), make(7), ROOT.TRandom2(5)
-unseeded = ROOT.TRandom3(0), make(0), ROOT.TRandom2(0), ROOT.gRandom
+unseeded = ROOT.TRandom3(0), make(0), ROOT.TRandom2(0), ROOT.TRandomMT64(0), ROOT.gRandom
 fn = lambda: " ".join(str(one.Rndm()) for one in (*seeded, *unseeded, ROOT.gRandom))
 fn()"""
     home, first = (printed.split() for printed in both(tmp_path, script))
     second = python(tmp_path, RUN).split()
     assert home[:4] == first[:4] == second[:4]
-    assert len({*first[4:], *second[4:]}) == 10
+    assert len({*first[4:], *second[4:]}) == 12
 
 
-@pytest.mark.parametrize("word", ["Generate", "Declare", "Load"])
-def test_code_of_cpp_may_draw_from_the_shared_generator(word):
-    assert rootrandom.drawn_from([word]) == ["gRandom"]
+@pytest.mark.xfail(reason="4873: only a TRandom3 keeps its seed", raises=AssertionError, strict=True)
+def test_a_computed_seed_holds_in_a_generator_that_was_made_with_none(tmp_path):
+    pytest.importorskip("ROOT")
+    home, job = both(tmp_path, "import ROOT\n(r := ROOT.TRandom2(0)).SetSeed(int('7'))\nfn = lambda: r.Rndm()")
+    assert home == job
+
+
+def test_code_of_cpp_may_draw_from_the_shared_generators(tmp_path):
+    """No word of the function names either, or tells that it runs C++."""
+    pytest.importorskip("ROOT")
+    script = """\
+import ROOT
+def fn():
+    (x := ROOT.RooRealVar("x", "", 0, 1)).randomize()
+    return f"{x.getVal()} {ROOT.TFormula('', 'mdnr'[::-1]).Eval(0)}"
+"""
+    first, second = both(tmp_path, script)[1].split(), python(tmp_path, RUN).split()
+    assert len({*map(float, first + second)}) == 4
 
 
 def test_so_do_the_parts_of_numpys(tmp_path):

@@ -350,7 +350,7 @@ after = lambda task: print(task.result().GetEntries())""",
     )
 
 
-def session(folder, script, env):
+def session(folder, script, env=os.environ):
     for name, text in FILES.items():
         (folder / "home" / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / "home" / name).write_text(text)

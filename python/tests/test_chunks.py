@@ -112,3 +112,11 @@ def test_reuse_follows_the_model_and_the_metadata():
     one, two = (tess.submit(["sh", "-c", f"echo {n} > model"]) for n in (1, 2))
     runs = [run(one, 1), run(one, 1), run(two, 1), run(one, 3)]
     assert runs == [(500, False), (500, True), (1000, False), (1500, False)]
+
+
+@pytest.mark.usefixtures("grid")
+def test_variations_whose_names_would_look_alike_have_a_result_each():
+    task = tess.map(lambda _, chunk: {chunk.labels["a"]}, "tree", each={"a": ["x", "x b=y"], "b": ["y b=z", "z"]})
+    results = task.results()
+    assert len(results) == 4 and results["tree a='x b=y' b='z'"] == {"x b=y"}
+    assert {name: partial.value for name, partial in task.partials().items()} == results

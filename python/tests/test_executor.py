@@ -3,10 +3,13 @@ import json
 import os
 import random
 import signal
+import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import tess
@@ -233,3 +236,53 @@ def test_a_command_fails_even_in_a_session_that_ignores_its_children():
             run("submit", "--no-such-flag")
     finally:
         signal.signal(signal.SIGCHLD, earlier)
+
+
+def test_a_spawned_generator_keeps_its_stream_in_the_first_call_that_gets_it():
+    streams = np.random.default_rng().spawn(2)
+    with tess.Executor() as grid:
+        got = list(grid.map(lambda stream: stream.random(), [*streams, *streams]))
+    assert got[:2] == [stream.random() for stream in streams] and len(set(got)) == 4
+
+
+@pytest.mark.xfail(reason="4801: one that is no argument may be shared by all jobs", raises=AssertionError, strict=True)
+def test_a_spawned_generator_that_a_call_picks_keeps_its_stream():
+    streams = np.random.default_rng().spawn(2)
+    with tess.Executor() as grid:
+        got = grid.submit(lambda i: streams[i].random(), 1).result()
+    assert got == streams[1].random()
+
+
+def test_a_result_may_not_name_a_file_that_the_call_wrote_if_an_older_one_is_here(tmp_path, monkeypatch):
+    def write(name, named):
+        Path(name).write_text("new")
+        return {"files": [named]}
+
+    monkeypatch.chdir(tmp_path)
+    for name in ("old", "sent"):
+        Path(name).write_text("old")
+    with tess.Executor(send="sent") as grid:
+        stale, *sound = (grid.submit(write, *pair) for pair in (("old", Path("old")), ("new", "new"), ("old", "sent")))
+    assert "does not come home" in str(stale.exception())
+    assert [future.result()["files"] for future in sound] == [["new"], ["sent"]]
+
+
+@pytest.mark.xfail(reason="4805: it cannot be told from a scratch file", raises=AssertionError, strict=True)
+def test_a_file_that_a_call_writes_is_not_dropped_in_silence(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with tess.Executor() as grid:
+        assert grid.submit(Path("yield").write_text, "70").exception() or Path("yield").exists()
+
+
+def test_a_call_may_spawn_workers_for_a_function_of_its_script(tmp_path):
+    (tmp_path / "main.py").write_text("""\
+import concurrent.futures, multiprocessing, tess
+def square(x): return x * x
+def work(way):
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context(way)) as pool:
+        return sum(pool.map(square, range(4)))
+if __name__ == "__main__":
+    with tess.Executor(check=False) as grid:
+        print(*grid.map(work, ["spawn", "forkserver"]))
+""")
+    assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, text=True) == "14 14\n"

@@ -3,7 +3,7 @@
 from importlib.util import find_spec
 
 import pytest
-from test_sending import with_files
+from test_sending import python, with_files
 from test_sending_limits import both
 
 DEFINITIONS = """\
@@ -93,3 +93,30 @@ def test_an_object_of_roots_arrives_whole_or_is_the_imports_or_is_refused(tmp_pa
     assert refusal.startswith("mine.OTHER cannot be sent to a job")
     assert got == expected
     assert "MINE (ROOT would not bring all of a TF1 along): make it in setup=" in got
+
+
+RETURNS = """\
+import pickle, ROOT
+from tess import results
+ROOT.gInterpreter.Declare('''
+double square(double *x, double *) { return *x * *x; }
+struct Table { std::map<int, double> scales; };
+struct Tables { std::vector<Table> all; };
+struct Node { std::vector<Node> next; std::vector<double> values; std::map<int, int> counts; std::string name; };''')
+def tree():
+    made = ROOT.TNtuple("n", "", "x")
+    for i in range(20_000): made.Fill(i)
+    return made
+in_memory, file = tree(), ROOT.TFile("out.root", "RECREATE")
+lost = ROOT.Table(), ROOT.Tables(), ROOT.std.list["short"](), ROOT.TF1("f", ROOT.square, 0, 1), tree()
+lost += ROOT.RDataFrame(1).Count(), ROOT.TFitResultPtr(ROOT.std.make_shared["TFitResult"]())
+whole = ROOT.Node(), in_memory, ROOT.TF1("g", "gaus"), ROOT.TFitResult(), ROOT.RooRealVar("x", "", 1), ROOT.TChain("n")
+for value in (*lost, ROOT.TRandomMixMax(1), *whole, ROOT.TFitResultPtr(3)):
+    try: print(type(pickle.loads(results.dumps({"in": [value]}))["in"][0]) is type(value))
+    except pickle.PicklingError as error: print("would not bring all" in str(error) and "refused")
+"""
+
+
+@pytest.mark.skipif(not find_spec("ROOT"), reason="needs ROOT")
+def test_an_object_of_roots_comes_home_whole_or_is_refused(tmp_path):
+    assert python(tmp_path, RETURNS).split() == ["refused"] * 8 + ["True"] * 7

@@ -5,6 +5,8 @@ import sys
 
 import pytest
 
+from tess import lawfiles
+
 pytest.importorskip("law")
 pytestmark = pytest.mark.usefixtures("grid")
 
@@ -131,6 +133,19 @@ class Appends(Size):
             with open(f"{folder.abspath}/{name}", mode) as file:
                 file.write(str(self.branch))
         self.output()[1].dump(1)
+
+class Counts(Appends):
+    def run(self):
+        (folder := self.output()[0]).touch()
+        total = folder.child("total", type="f")
+        total.dump(str(1000 + int(total.load(formatter="text") if total.exists() else 0)), formatter="text")
+        self.output()[1].dump(1)
+
+class Unnamed(Size):
+    def workflow_requires(self):
+        return {"gain": Gain()}
+    def run(self):
+        self.output().dump(Gain().output().load())
 
 class Plain(luigi.Task):
     def output(self):
@@ -313,3 +328,23 @@ def test_a_branch_has_the_flags_and_the_configurations(law_run, tmp_path, workfl
     done = law_run("tasks.Configured", *flags, YEAR="2018", LAW__analysis__x="y")
     assert done.returncode == 0, done.stderr
     assert json.loads((tmp_path / "store/Configured0.json").read_text()) == [1, 2, 3, "run2018", "y", "run2018"]
+
+
+def test_an_outputs_link_to_a_folder_above_it_stays_a_link(tmp_path):
+    (made := tmp_path / "job/out").mkdir(parents=True)
+    (made / "up").symlink_to("..")
+    lawfiles.unpack(lawfiles.pack([str(made)], sent=[str(made.parent)]), [str(tmp_path / "out")])
+    assert os.readlink(tmp_path / "out/up") == ".."
+
+
+@pytest.mark.xfail(reason="4806: a workflow's inputs go only if code asks for them", raises=AssertionError, strict=True)
+def test_a_branch_may_read_what_its_workflow_requires_by_any_way(law_run):
+    assert law_run("tasks.Unnamed", "--workflow=tess", "--offset=0", "--branches=0").returncode == 0
+
+
+def test_branches_that_make_the_same_update_of_a_shared_file_all_count(law_run, tmp_path):
+    (folder := tmp_path / "store/all").mkdir(parents=True)
+    (folder / "total").write_text("0")
+    done = law_run("tasks.Counts", "--workflow=tess", "--offset=0", "--branches=0,1")
+    assert done.returncode == 0, done.stderr
+    assert (folder / "total").read_text() == "2000"

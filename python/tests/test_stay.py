@@ -66,7 +66,8 @@ def test_steps_draw_different_random_numbers(tmp_path):
 @pytest.mark.skipif(not find_spec("ROOT"), reason="needs ROOT")
 def test_steps_do_not_share_what_root_draws_at_its_import(tmp_path):
     drawn = "f'{ctypes.CDLL(None).rand()} {ROOT.TProcessID.GetSessionProcessID().GetTitle()}'"
-    assert stay(tmp_path, "import ctypes, ROOT\n" + HEAD + f"open(out, 'w').write({drawn})") == 0
+    imports = "import ctypes, ROOT\nfrom ROOT import TH1D\n"
+    assert stay(tmp_path, imports + HEAD + f"open(out, 'w').write({drawn})") == 0
     assert len({word for path in tmp_path.glob("out*") for word in read(path).split()}) == 6
 
 

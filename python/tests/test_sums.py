@@ -287,3 +287,16 @@ def test_one_trial_does_not_speak_for_numbers_that_only_a_failed_one_had():
 
     assert "could not be tried" in judge(fn, [[1], [400, 400]])
     assert judge(fn, [[1], [400]]) == ""
+
+
+@pytest.mark.parametrize("side", [4, 2000])
+@pytest.mark.parametrize("form", ["csr", "coo", "dok"])
+def test_a_sparse_array_is_judged_by_its_numbers(form, side):
+    sparse = pytest.importorskip("scipy.sparse")
+
+    def fn(events):
+        places = events.muons.to_numpy(), (events.eta > 0).to_numpy() * 1
+        return sparse.coo_array((events.w.to_numpy(), places), shape=(side, side)).asformat(form)
+
+    assert judge(fn, LAYOUTS["large files"]) == ""
+    assert "not a sum" in judge(lambda events: fn(events) / len(events), LAYOUTS["large files"])

@@ -77,6 +77,8 @@ def _kinds(value: Any) -> set[str]:
         return {"b"}
     if _is_awkward(value):
         return {"b"} if re.search(r"\bbool\b", str(value.type)) else set()  # its + refuses texts
+    if comparing.is_sparse(value):
+        return {value.dtype.kind}
     if not type(value).__module__.startswith(("numpy", "pandas")) or not hasattr(value, "ndim"):
         return set()
     kinds = {kind.kind for kind in (value.dtypes if hasattr(type(value), "columns") else [value.dtype])}
@@ -99,12 +101,25 @@ def _add_numbers(a: Any, b: Any, where: str) -> Any:
         return np.ma.array(_add_numbers(np.ma.filled(a, 0), np.ma.filled(b, 0), where), mask=in_neither)
     if np and int in (type(a), type(b)) and isinstance(b if type(a) is int else a, np.integer):
         return int(a) + int(b)
+    if comparing.is_sparse(a) and a.dtype.kind in "iu" and a.dtype.itemsize < 8:
+        return a.astype("int64") + b
     x, y = _plain(a), _plain(b)
     if np and all(isinstance(one, np.ndarray | np.generic) and one.dtype.kind in "iu" for one in (x, y)):
         narrow = np.result_type(x, y)
         if narrow.itemsize < 8 and ((wide := np.add(x, y, dtype="int64")) != wide.astype(narrow)).any():
             return sys.modules["awkward"].from_numpy(wide) if _is_awkward(a) else wide
     return a + b
+
+
+def _add_histograms(a: Any, b: Any, where: str) -> Any:
+    """The + of boost-histogram forgets that counts are their own variances."""
+    try:
+        joined = a + b
+    except ValueError as error:
+        _refuse(where, f"a histogram whose axes differ from one range to the next ({error}): give it fixed ones")
+    if all(getattr(one, "_variance_known", False) for one in (a, b)):
+        joined._variance_known = True
+    return joined
 
 
 def _shape(array: Any) -> object:
@@ -175,4 +190,6 @@ def add(a: Any, b: Any, where: str = "", result: Any = None, added: set[str] | N
             return rootsums.join(a, b, lambda first, second: add(first, second, where))
         except rootsums.Unjoinable as error:
             _refuse(where, str(error))
+    if all(isinstance(one, getattr(sys.modules.get("boost_histogram"), "Histogram", ())) for one in (a, b)):
+        return _add_histograms(a, b, where)
     return _add_numbers(a, b, where)

@@ -22,6 +22,11 @@ Flat: TypeAlias = dict[str, Any]
 
 TOLERANCE = 1e-5  # a sum of 32-bit numbers changes by less with its order
 _LOOKS = re.compile("[nN]ame|Title|Bits|UniqueID|Color|Style|Font|Size|Width|Offset|Length|Ndivisions|Buffer|Ref")
+_MOST_DENSE = 1 << 20  # a sparse array with more places is known by its total
+
+
+def is_sparse(value: object) -> bool:
+    return "scipy.sparse" in sys.modules and bool(sys.modules["scipy.sparse"].issparse(value))
 
 
 def _leaves(value: Any, way: str, outer: tuple[int, ...]) -> Iterator[tuple[str, Any]]:
@@ -40,6 +45,8 @@ def _leaves(value: Any, way: str, outer: tuple[int, ...]) -> Iterator[tuple[str,
             yield way, repr(array.tolist())
         else:
             parts = dict(enumerate(array.flat))
+    elif is_sparse(value):  # whose indices and flags are no sums
+        yield way, value.toarray() if math.prod(value.shape) <= _MOST_DENSE else np.asarray(value.sum())
     elif isinstance(value, Mapping):
         parts = value
     elif isinstance(value, Set):

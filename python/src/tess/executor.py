@@ -224,9 +224,11 @@ class Executor(concurrent.futures.Executor):
     def submit_on(self, fn: Callable[..., T], /, *inputs: str) -> Future[T]:
         """Call `fn` with a local Path for each of the grid's files, which are named as in a task file."""
         from tess.calls import Call
+        from tess.generators import giving
         from tess.rehearsal import Rehearsal
 
-        sent = parcel.pickled(call := Call(fn, self._setup), self._send, self._setup is not None)
+        with giving(fn):
+            sent = parcel.pickled(call := Call(fn, self._setup), self._send, self._setup is not None)
         waiting = _Waiting(_Future(), sent.classes, inputs)
         with self._lock:
             if self._is_shut:

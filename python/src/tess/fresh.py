@@ -3,6 +3,7 @@
 import ast
 import builtins
 import ctypes
+import functools
 import hashlib
 import importlib
 import importlib.util
@@ -72,6 +73,7 @@ def run_steps() -> None:
 
 def _shareable_imports(source: bytes, own_folder: str) -> Iterator[str]:
     """Yield those that come before any code of the user's has run, which might set what an import depends on."""
+    find_spec = functools.cache(importlib.util.find_spec)  # which raises for ROOT, once that is imported
     for statement in ast.parse(source).body:
         match statement:
             case ast.Import(names=aliases):
@@ -84,7 +86,7 @@ def _shareable_imports(source: bytes, own_folder: str) -> Iterator[str]:
                 return
         for name in names:
             top = name.partition(".")[0]
-            spec = importlib.util.find_spec(top)
+            spec = find_spec(top)
             if spec is None or (spec.origin or own_folder + os.sep).startswith(own_folder + os.sep):
                 return
             if top in SHAREABLE:

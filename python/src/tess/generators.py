@@ -11,7 +11,9 @@ import pickle
 import random
 import sys
 import warnings
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from types import ModuleType
 from typing import Any, NoReturn
 
@@ -20,6 +22,23 @@ from tess.mapping import Unchecked
 
 _UNKNOWN = object()
 _SHARED_SEEDS = ("random.seed", "gRandom.SetSeed", "randomGenerator().SetSeed")
+_given: dict[int, object] = {}  # by their ids, the spawned generators that some call has had as arguments
+_own_streams = ContextVar("own streams", default=frozenset[int]())  # those that the call being sent is the first to get
+
+
+@contextmanager
+def giving(call: object) -> Iterator[None]:
+    """Let a spawned generator keep its stream in the first call that has it as an argument. Others would repeat it."""
+    given = (*call.args, *call.keywords.values()) if isinstance(call, functools.partial) else ()
+    parts = (part for one in given for part in (one if type(one) is tuple else [one]))
+    streams = (part for part in parts if type(part) is getattr(sys.modules.get("numpy.random"), "Generator", None))
+    spawned = {id(one): one for one in streams if getattr(one._bit_generator._seed_seq, "spawn_key", ())}
+    token = _own_streams.set(frozenset(spawned.keys() - _given.keys()))
+    _given.update(spawned)
+    try:
+        yield
+    finally:
+        _own_streams.reset(token)
 
 
 def _shared(module: str) -> object:
@@ -135,6 +154,8 @@ class Generators:
     def reduce(self, value: Any) -> Any:
         """Return how to pickle a generator that must not keep its state, or None."""
         kind = type(value)
+        if id(value) in _own_streams.get():
+            return None
         if "ROOT" in sys.modules and rootrandom.is_generator(value):
             return self._of_root(value)
         for name in ("random", "numpy.random") if kind.__name__ in ("Random", "RandomState") else ():

@@ -43,6 +43,43 @@ def is_lost_by_root(value: Any) -> bool:
     return not any(map(kind.InheritsFrom, _STREAMED.split()))
 
 
+def damage_by_root(value: Any) -> str:
+    """Say what to return in place of an object that ROOT is known to stream in part. No import can make a result."""
+    if isinstance(value, type | int) or not isinstance(name := getattr(type(value), "__cpp_name__", None), str):
+        return ""
+    if name.startswith("TRandomGen<"):
+        return "its seed" * is_lost_by_root(value)
+    if name.startswith("ROOT::RDF::RResultPtr<"):
+        return "its GetValue()"
+    if name == "TFitResultPtr":
+        return "ROOT.TFitResult(result.Get())" * bool(value.Get())  # or else it is only a status
+    if "ROOT" not in sys.modules or not (kind := sys.modules["ROOT"].TClass.GetClass(name)):
+        return ""
+    if kind.InheritsFrom("TF1"):  # its code is replaced with a table of values
+        return "its parameters" * (not value.GetFormula())
+    if kind.InheritsFrom("TTree") and not kind.InheritsFrom("TChain"):  # those of its baskets that are in a file
+        return "its columns as arrays" * bool(value.GetDirectory() and value.GetCurrentFile() and value.GetZipBytes())
+    return "its contents as Python's values" * _streams_in_part(name)
+
+
+@functools.cache
+def _streams_in_part(name: str, outer: tuple[str, ...] = ()) -> bool:
+    """Tell a class with no dictionary that is or holds a container other than a vector."""
+    kind = sys.modules["ROOT"].TClass.GetClass(name)
+    if not kind or kind.HasDictionary() or name in outer:
+        return False
+    if kind.GetCollectionType():
+        if kind.GetCollectionType() != sys.modules["ROOT"].kSTLvector:
+            return True
+        item = kind.GetCollectionProxy().GetValueClass()
+        return bool(item) and _streams_in_part(item.GetName(), (*outer, name))
+    members = [member for member in kind.GetListOfDataMembers() if member.IsPersistent()]
+    members = [member for member in members if not member.Property() & sys.modules["ROOT"].kIsStatic]
+    inner = [member.GetTrueTypeName() for member in members if not member.IsBasic() and not member.IsaPointer()]
+    inner += [base.GetName() for base in kind.GetListOfBases()]
+    return any(_streams_in_part(part, (*outer, name)) for part in inner)
+
+
 class Kept(NamedTuple):
     name: str
     reason: str

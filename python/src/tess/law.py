@@ -111,7 +111,7 @@ class _Runs:
     """Runs branches, and puts their outputs in place.
 
     A branch may have meant to add to a shared file that its job lacked. So it runs again with that file, while no other
-    does. If it then writes the same, other branches that have written those very bytes need not run again.
+    does. If it writes the same even when it finds the same there, others with those very bytes need not run again.
     """
 
     def __init__(self, grid: Executor, also: list[str], shared: set[str], folder: str) -> None:
@@ -159,7 +159,7 @@ class _Runs:
         (packed, removed), outputs = future.result(), _local(branch.output())
         if given := self._waiting.get(branch, set()):
             old, new = self._written[branch], lawfiles.digests(packed, outputs, given)
-            self._steady |= old.items() & new.items()
+            self._steady |= {file for file in old.items() & new.items() if lawfiles.is_as_seen(*file, seen)}
             self._spared |= old.keys() - new.keys()
         if not (unseen := lawfiles.overwritten(packed, outputs, self._shared, seen)):
             return self._put(branch, packed, removed)

@@ -56,7 +56,9 @@ def pack(paths: list[str], but: Container[str] = (), sent: list[str] | None = No
     def add(path: Path, name: str, top: Path) -> None:
         if name in but:
             return
-        if is_inner_link(path, top) or (path.is_symlink() and path.is_dir() and is_partial(os.path.realpath(path))):
+        real = os.path.realpath(path)
+        is_loop = sent is not None and places.is_within(os.path.realpath(path.parent), [real])  # as a link to .. is
+        if is_inner_link(path, top) or (path.is_symlink() and path.is_dir() and (is_loop or is_partial(real))):
             link = tarfile.TarInfo(name)
             link.type, link.linkname = tarfile.SYMTYPE, places.at_home(os.readlink(path))
             return archive.addfile(link)
@@ -121,6 +123,13 @@ def digests(packed: bytes, paths: list[str], wanted: Container[str]) -> dict[str
         entries = {str(path_of(entry.name, paths)): entry for entry in archive if entry.isfile()}
     spans = {path: slice(e.offset_data, e.offset_data + e.size) for path, e in entries.items() if path in wanted}
     return {path: hashlib.sha256(packed[span]).digest() for path, span in spans.items()}
+
+
+def is_as_seen(path: str, digest: bytes, seen: dict[str, Stamp]) -> bool:
+    """Tell a file that has these bytes, and had them when a job was given it."""
+    if not os.path.isfile(path) or stamp(Path(path), Path(path)) not in seen.values():
+        return False
+    return hashlib.sha256(Path(path).read_bytes()).digest() == digest
 
 
 def remove(names: list[str], paths: list[str]) -> None:

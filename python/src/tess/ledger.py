@@ -152,6 +152,14 @@ class Ledger:
             self._read()  # what this itself has looked at
             self._records, self._searched = set() if forget else records, searched
 
+    def left(self, names: Iterable[str]) -> dict[str, str]:
+        """Return those of some files that the job has written, by the caller's paths."""
+        written = {self._at_home(path): path for kind, path in self._records if kind == "W"}
+        with suppress(OSError):  # the working folder has gone
+            named = {self._at_home(os.path.abspath(name)) for name in names} if written else set()
+            return {path: written[path] for path in sorted(named & written.keys()) if os.path.isfile(written[path])}
+        return {}
+
     def possible_lacks(self) -> set[Lack]:
         """Return what the job had of the folders that were listed for an unknown purpose, or may have been."""
         self._read()

@@ -95,7 +95,8 @@ class MapTask(Task, Generic[T]):
         state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
         if state == "failed":
             self.wait()
-        found = {_name(group): Partial[T](value, float(group["share"])) for group, value in groups}
+        named = zip(_names([group for group, _ in groups]), groups, strict=True)
+        found = {name: Partial[T](value, float(group["share"])) for name, (group, value) in named}
         if state == "done" and Task(self.final_id).status()["state"] == "done":
             results = self.results(progress=False)
             return {name: Partial(results.get(name), share) for name, (_, share) in found.items()}
@@ -138,9 +139,8 @@ class MapTask(Task, Generic[T]):
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:
             manifest = self.get(folder, allow_equal_inputs=allow_equal_inputs)
-            for job in manifest["jobs"]:
-                path, name = Path(folder, str(job["job"]), RESULT), _name(job)
-                if not path.exists():
+            for job, name in zip(manifest["jobs"], _names(manifest["jobs"]), strict=True):
+                if not (path := Path(folder, str(job["job"]), RESULT)).exists():
                     continue
                 values = (reader := Reader(path.read_bytes(), classes)).load()
                 evidence.add(own := reader.evidence())
@@ -170,10 +170,15 @@ class MapTask(Task, Generic[T]):
         return results
 
 
-def _name(job: dict[str, Any]) -> str:
-    """Return the key of a job's result: its dataset and labels."""
-    labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))
-    return " ".join([job.get("dataset", ""), *labels]).strip()
+def _names(jobs: list[dict[str, Any]]) -> list[str]:
+    """Return the key of each job's result: its dataset and labels, which are quoted if two would look alike."""
+
+    def key(job: dict[str, Any], show: Callable[[str], str]) -> str:
+        labels = (f"{name}={show(value)}" for name, value in sorted(job.get("labels", {}).items()))
+        return " ".join([job.get("dataset", ""), *labels]).strip()
+
+    plain, quoted = ([key(job, show) for job in jobs] for show in (str, repr))
+    return plain if len(set(plain)) == len(set(quoted)) else quoted
 
 
 def _within(column: str, friends: Sequence[str]) -> str:

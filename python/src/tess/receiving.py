@@ -8,7 +8,6 @@ import pickle
 import random
 import sys
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -86,7 +85,7 @@ class Plan(NamedTuple):
     flags: list[tuple[str, str]]
     latches: list[tuple[str, str]]
     other_settings: list[assigned.Setting]
-    root_generators: list[str]  # the shared ones that the code may draw from
+    uses_root: bool
     for_messages: list[str]  # as in Effects; such a global stays the import's own if it is not sent
 
 
@@ -169,9 +168,8 @@ def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Recei
         importlib.import_module("awkward").behavior.update(behaviors)
     settings.apply(plan.settings)
     assigned.apply(plan.other_settings)
-    for name in plan.root_generators:
-        with suppress(ImportError, AttributeError):  # which is an error only if the functions use it
-            rootrandom.shared(name).SetSeed(0)
+    if plan.uses_root or settings.is_started("ROOT"):
+        rootrandom.seed_shared()
     _kept.append(subclasses)
     # What an import lacked counts if it may have shaped an object that was kept, or a package's settings.
     ledger.kept = {lack for lack in ledger.imported if kept.used or os.path.basename(lack[0]) in plan.file_names}

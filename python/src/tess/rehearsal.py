@@ -60,11 +60,9 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
     def in_session() -> tuple[comparing.Flat, list[object]]:
         """Also return where it has left the shared generators that it has used. As in a job, they are seeded anew."""
         forks.shield(offline=True)
-        shared = [rootrandom.shared(name) for name in sent.plan.root_generators]
+        shared = rootrandom.seed_shared() if sent.plan.uses_root else []
         random.seed()
         importlib.import_module("numpy.random").seed()
-        for generator in shared:
-            generator.SetSeed(0)
         before, answer = _states(shared), repeat()
         return answer, [state for state in _states(shared) if state not in before]
 

@@ -11,7 +11,7 @@ from typing import Any
 
 import cloudpickle
 
-from tess import modules, reach, reducers
+from tess import kept, modules, reach, reducers
 from tess.classes import is_maker
 from tess.witness import Evidence
 
@@ -27,6 +27,8 @@ class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
         kind: Any = type(value)
         if reduced := reducers.container(value):
             return reduced
+        if instead := kept.damage_by_root(value):
+            raise pickle.PicklingError(f"ROOT would not bring all of a {kind.__cpp_name__} home: return {instead}")
         reduced = reducers.instance(value, _own())
         if not reduced or _gives_arguments(kind):
             return super().reducer_override(value)

@@ -3,17 +3,12 @@
 import copy
 import importlib
 import json
-import re
+import random
 import sys
-from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 _DRAWS = 1_000_000  # how far a generator is followed from a seed
-# The generators that all code shares, each with the words of code that may draw from it.
-_SHARED = {
-    "gRandom": re.compile(r"Random|rndm|Generate|Declare|ProcessLine|Load|Macro|cppdef|load_library|\binclude\b"),
-    "RooRandom": re.compile(r"RooRandom|RooMCStudy|RooStats|\bgenerate"),
-}
 
 
 def is_generator(value: object) -> bool:
@@ -26,13 +21,20 @@ def shared(name: str) -> Any:
 
 
 def fresh(kind: str) -> object:
-    return getattr(importlib.import_module("ROOT"), kind)(0)
+    """The engines of the standard library take 0 as a seed like any other."""
+    seed = random.SystemRandom().getrandbits(63) + 1 if "StdEngine<" in kind else 0
+    return getattr(importlib.import_module("ROOT"), kind)(seed)
 
 
-def drawn_from(words: Iterable[str]) -> list[str]:
-    """Return the shared generators that code with these names and texts may use."""
-    text = " ".join(words)
-    return [name for name, pattern in _SHARED.items() if pattern.search(text)]
+def seed_shared() -> list[Any]:
+    """Seed anew the generators that all code shares, and return them. No source shows whether C++ draws from one."""
+    found = []
+    for name in ("gRandom", "RooRandom"):
+        with suppress(ImportError, AttributeError):  # which is an error only if the functions use it
+            found.append(shared(name))
+    for generator in found:
+        generator.SetSeed(0)
+    return found
 
 
 def recorded_seed(generator: Any) -> int | None:

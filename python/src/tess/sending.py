@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import cloudpickle
 
-from tess import assigned, classes, kept, modules, places, rootrandom, settings
+from tess import assigned, classes, kept, modules, places, settings
 from tess.effects import Effects
 from tess.modules import globals_of
 from tess.pickler import Pickler
@@ -142,7 +142,6 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
     handed |= {("", name): os.environ.get(name) for name in sorted(effects.given_variables - sent)}
     options = {names for names in effects.flags if names not in reach.globals or reach.may_read_from_outside(*names)}
     uses_root = not reach.packages.isdisjoint({"ROOT", "cppyy"})
-    words = (*reach.attributes, *reach.texts, *(name for _, name in reach.globals), *(s.text for s in sources.values()))
     return Plan(
         sources,
         [name for name in own if name in sources],
@@ -157,7 +156,7 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
         sorted(effects.flags - options - effects.latches),
         sorted((effects.latches | options) & reach.globals),
         assigned.made(own, reach),
-        rootrandom.drawn_from(words) if uses_root else [],
+        uses_root,
         sorted(effects.for_messages),
     )
 

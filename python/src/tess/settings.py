@@ -77,7 +77,7 @@ def _vector(vector: Any) -> Iterator[_Setting]:
 _PACKAGES = {"numpy": _numpy, "decimal": _decimal, "vector": _vector, "ROOT": _root}
 
 
-def _is_started(package: str) -> bool:
+def is_started(package: str) -> bool:
     """ROOT starts at its first use and not at its import. Until then nothing is set, and it must not be started."""
     module = sys.modules.get(package)
     return module is not None and (package != "ROOT" or "app" in vars(module))
@@ -86,7 +86,7 @@ def _is_started(package: str) -> bool:
 def changed(uses_root: bool) -> Changed:
     """Read the settings at home. It imports nothing."""
     found: Changed = {package: {} for package in _PACKAGES if uses_root or package != "ROOT"}
-    for package in filter(_is_started, found):
+    for package in filter(is_started, found):
         values = ((setting, setting.read()) for setting in _PACKAGES[package](sys.modules[package]))
         found[package] = {setting.name: value for setting, value in values if value != setting.default}
     return found
@@ -95,7 +95,7 @@ def changed(uses_root: bool) -> Changed:
 def apply(theirs: Changed) -> None:
     """Put the caller's settings in force in a job, over those that its imports have made."""
     for package, values in theirs.items():
-        if values or _is_started(package):
+        if values or is_started(package):
             try:
                 module = importlib.import_module(package)
             except ImportError:  # which is an error only if the functions use it

@@ -73,6 +73,7 @@ class Evidence:
     # Folders of which a job may have wanted more than it had: see opened.py.
     possible_lacks: set[Lack] = field(default_factory=set)
     needs: dict[str, float] = field(default_factory=dict)  # the seconds and bytes that an Executor's call took
+    left: dict[str, bytes | None] = field(default_factory=dict)  # digests of the files that it has written and names
 
     def flaw(self) -> str:
         """Say why the sum of the ranges' answers is wrong."""
