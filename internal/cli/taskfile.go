@@ -18,7 +18,7 @@ import (
 	"example.org/tess/internal/syntax/textfile"
 )
 
-var underscoredKey = func() *regexp.Regexp {
+func underscoredKey() *regexp.Regexp {
 	var keys []string
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[taskOptions]()) {
 		if key := field.Tag.Get("yaml"); strings.Contains(key, "-") {
@@ -26,7 +26,7 @@ var underscoredKey = func() *regexp.Regexp {
 		}
 	}
 	return regexp.MustCompile(`(?m)^(` + strings.Join(keys, "|") + `)\b`)
-}()
+}
 
 // readTaskFile reads the options from a file, whose local paths are relative to its own folder.
 func readTaskFile(path string) (*taskOptions, error) {
@@ -34,7 +34,7 @@ func readTaskFile(path string) (*taskOptions, error) {
 	if err != nil {
 		return nil, err
 	}
-	text = underscoredKey.ReplaceAllFunc(text, func(key []byte) []byte { return bytes.ReplaceAll(key, []byte("_"), []byte("-")) })
+	text = underscoredKey().ReplaceAllFunc(text, func(key []byte) []byte { return bytes.ReplaceAll(key, []byte("_"), []byte("-")) })
 	file := struct {
 		Version     int `yaml:"version"`
 		taskOptions `yaml:",inline"`

@@ -59,6 +59,20 @@ def test_what_a_jobs_own_import_sets_is_left_alone(tmp_path):
     assert len({*map(int, both(tmp_path, "from mine import fn"))}) == 2
 
 
+@pytest.mark.parametrize(
+    ("module", "script"),
+    [
+        ("pkg.CUT = 32 if '--tight' in sys.argv else 16", "sys.argv.append('--tight')"),
+        ("pkg.CUT = 16", "mine.pkg.CUT = 32"),
+    ],
+)
+def test_what_a_jobs_own_import_would_set_otherwise_is_sent(tmp_path, module, script):
+    (tmp_path / "home").mkdir()
+    (tmp_path / "home/mine.py").write_text(f"import sys, pkg\n{module}\nfn = lambda: pkg.CUT")
+    first, last = (script, "") if "argv" in script else ("", script)
+    assert both(tmp_path, f"import sys\n{first}\nimport mine\n{last}\nfn = mine.fn") == ("32\n", "32\n")
+
+
 def test_secrets_and_paths_stay_at_home(tmp_path):
     both(tmp_path, "import pkg\nfn = pkg.state\npkg.API_KEY, pkg.CACHE = 'hunter2', '/hunter2'")
     assert b"hunter2" not in (tmp_path / "sent").read_bytes()
@@ -87,13 +101,13 @@ def test_a_computed_seed_holds_in_a_generator_that_was_made_with_none(tmp_path):
 
 
 def test_code_of_cpp_may_draw_from_the_shared_generators(tmp_path):
-    """No word of the function names either, or tells that it runs C++."""
+    """No word of the function names either."""
     pytest.importorskip("ROOT")
     script = """\
 import ROOT
 def fn():
     (x := ROOT.RooRealVar("x", "", 0, 1)).randomize()
-    return f"{x.getVal()} {ROOT.TFormula('', 'mdnr'[::-1]).Eval(0)}"
+    return f"{x.getVal()} {getattr(ROOT, 'modnaRg'[::-1]).Uniform()}"
 """
     first, second = both(tmp_path, script)[1].split(), python(tmp_path, RUN).split()
     assert len({*map(float, first + second)}) == 4

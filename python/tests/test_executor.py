@@ -286,3 +286,28 @@ if __name__ == "__main__":
         print(*grid.map(work, ["spawn", "forkserver"]))
 """)
     assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, text=True) == "14 14\n"
+
+
+def test_a_function_that_reads_the_arguments_has_the_sessions(monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["scan.py", "25", "{first}"])
+    mapped = tess.map(lambda events: {tuple(sys.argv[1:]): len(events)}, "tree", entries_per_step=1000)
+    with tess.Executor() as grid:
+        assert grid.submit(lambda: sys.argv[1:]).result() == ["25", "{first}"]
+    assert mapped.result() == {("25", "{first}"): 3800}
+
+
+def test_a_call_does_not_lack_a_variable_in_silence(monkeypatch):
+    def cut():
+        return int(os.environ.get("CUT", 25))
+
+    monkeypatch.setenv("CUT", "30")
+    with tess.Executor() as grid, tess.Executor(env={"CUT": "25"}) as told:
+        lacking, sound = grid.submit(cut), told.submit(cut)
+    assert "25 in the job, and 30 here" in str(lacking.exception()) and sound.result() == 25
+
+
+def test_a_call_with_an_unseeded_generator_is_not_judged(monkeypatch):
+    monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
+    rng = np.random.default_rng()
+    with tess.Executor() as grid:
+        assert grid.submit(lambda: int(rng.random()) + getattr(json, "unsent", 0)).result() == 0

@@ -300,3 +300,33 @@ def test_a_sparse_array_is_judged_by_its_numbers(form, side):
 
     assert judge(fn, LAYOUTS["large files"]) == ""
     assert "not a sum" in judge(lambda events: fn(events) / len(events), LAYOUTS["large files"])
+
+
+@pytest.mark.parametrize("kind", [len, lambda new: np.bincount(np.array([*new], int) % 20, minlength=20) / 2])
+def test_events_that_a_global_set_has_seen_would_be_counted_again_elsewhere(kind):
+    def fn(events):
+        seen.update(new := set(events.event.tolist()) - seen)
+        return {"all": len(events), "new": kind(new)}
+
+    seen = set()
+    assert "result['new'] is not a sum over events: it is 0 for events" in judge(fn, LAYOUTS["large files"])
+
+
+def test_a_table_may_be_loaded_at_the_first_call():
+    def fn(events):
+        is_first, table[:] = not table, [1]
+        return {"all": len(events), "loads": int(is_first), "seconds": 50.5 * is_first}
+
+    table = []
+    assert judge(fn, LAYOUTS["large files"]) == ""
+
+
+@pytest.mark.parametrize("is_weighted", [False, True])
+@pytest.mark.parametrize("cut", [110, 120, 130])
+def test_a_histogram_of_rare_events_may_not_choose_its_bins(cut, is_weighted):
+    def fn(events, limits=None):
+        hard = events[(events.pt > cut) & (events.pt < 500)]
+        return np.histogram(pt(hard), 10, limits, weights=hard.w.to_numpy() if is_weighted else None)[0]
+
+    assert "not a sum" in judge(fn, [[1200, 1200]])
+    assert judge(lambda events: fn(events, (100, 300)), [[1200, 1200]]) == ""

@@ -26,6 +26,7 @@ _STAYS_HOME = re.compile(
     re.IGNORECASE,
 )
 _SETTER = re.compile(r"set|use|config|update|enable|disable", re.IGNORECASE)
+READ_ARGUMENTS = ("argv", "parse_args", "parse_known_args")
 _MOST_CHARACTERS = 1 << 16
 
 
@@ -115,7 +116,9 @@ def _of_call(module: str, path: tuple[str, ...], fixed: tuple[object, ...] | Non
         yield from [Setting(module, path, value, fixed)] * (type(value) in (bool, int, float, str))
 
 
-def _place(dotted: str, imports: dict[str, str], names: dict[str, Any]) -> tuple[str, tuple[str, ...]]:
+def _place(
+    dotted: str, imports: dict[str, str], names: dict[str, Any], own: dict[str, ModuleType]
+) -> tuple[str, tuple[str, ...]]:
     """Return the innermost module in a dotted name, and the rest of it."""
     first, *rest = dotted.split(".")
     start: str = (
@@ -126,6 +129,8 @@ def _place(dotted: str, imports: dict[str, str], names: dict[str, Any]) -> tuple
         if getattr(sys.modules.get(module), "__dict__", {}).get(path[0]) is not inner:
             break
         module = f"{module}.{path.pop(0)}"
+    if module in own and len(path) > 1 and type(vars(own[module]).get(path[0])) is ModuleType:
+        return _place(".".join(path), {}, vars(own[module]), own)
     return module, tuple(path)
 
 
@@ -139,6 +144,13 @@ def _has_no_secret(setting: Setting, spelled: str) -> bool:
     return not texts
 
 
+def _repeated_by_imports(texts: list[tuple[str, dict[str, Any]]], sent: set[str]) -> set[str]:
+    """Return the modules whose settings a job makes for itself. Its imports have its variables, but no arguments."""
+    by_name = {names["__name__"]: text for text, names in texts if names.get("__name__") in sent}
+    has_arguments = any(word in text for text in by_name.values() for word in READ_ARGUMENTS)
+    return {name for name, text in by_name.items() if not has_arguments or re.search(r"\b(environ|getenv)\b", text)}
+
+
 def made(own: dict[str, ModuleType], reach: Reach) -> list[Setting]:
     """Read at home the settings of the packages that sent code uses. It imports nothing."""
     used = reach.packages - _OF_ONE_PROCESS - {"__main__", *(name.partition(".")[0] for name in own)}
@@ -149,10 +161,11 @@ def made(own: dict[str, ModuleType], reach: Reach) -> list[Setting]:
     for (imported, _), names in sources:
         imports.setdefault(id(names), {}).update(imported)
     found: list[list[Setting]] = []  # each statement's go together or not at all
+    repeated = _repeated_by_imports(texts, own.keys() & reach.modules)
     for change, names in ((change, names) for (_, changes), names in sources for change in changes):
-        if not change.within and names.get("__name__") in own and names["__name__"] in reach.modules:
-            continue  # the job's import repeats it
-        module, path = _place(change.dotted, imports[id(names)], names)
+        if not change.within and names.get("__name__") in repeated:
+            continue
+        module, path = _place(change.dotted, imports[id(names)], names, own)
         # What sent code sets may be a flag, at which the job would skip setting a package up.
         if module.partition(".")[0] in used and path and change.within.isdisjoint(reach.functions):
             with suppress(Exception), warnings.catch_warnings(action="ignore"):  # if the statement has not run

@@ -35,7 +35,7 @@ _REMEDY = (
     "loop over. If the difference is meant, use check=False"
 )
 _M_PERTURB = -6
-_STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
+STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
 
 
 def repeat(work: parcel.Work, classes: dict[str, type], seen: Witness, watcher: Watcher) -> tuple[Flat, Probes]:
@@ -137,7 +137,7 @@ class Caller:
     def _apart(self, work: Callable[[Any], Any], seen: object, seconds: float) -> Any:
         def as_in_a_job() -> Any:
             forks.shield()
-            os.environ.update({name: text for name, text in self._env.items() if not _STARTING.fullmatch(name)})
+            os.environ.update({name: text for name, text in self._env.items() if not STARTING.fullmatch(name)})
             for path, name in self._send.items():
                 with suppress(OSError):
                     os.symlink(path, name)
@@ -174,7 +174,7 @@ class Caller:
         """Run as a job does, but on this machine."""
         (application := Path(tempfile.mkdtemp(), parcel.NAME)).write_bytes(self._application)
         (run := application.with_name("run")).write_bytes(pickle.dumps(seen))
-        env = {name: text for name, text in os.environ.items() if name in self._env or _STARTING.fullmatch(name)}
+        env = {name: text for name, text in os.environ.items() if name in self._env or STARTING.fullmatch(name)}
         env |= {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), "PYTHONHASHSEED": "0"}
         subprocess.run([sys.executable, application, "repeat", run], env=env, check=True)
         return pickle.loads(run.read_bytes())

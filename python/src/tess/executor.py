@@ -202,6 +202,7 @@ class Executor(concurrent.futures.Executor):
         self._send = [os.path.abspath(path) for path in ([send] if isinstance(send, str | os.PathLike) else send)]
         self._python = python or ("python3" if software or "image" in needs else os.path.abspath(sys.executable))
         env = {**VARIABLES, **needs.get("env", {})}
+        self._variables = set(env)
         self._options = list(flags({"name": "calls from Python", **needs, "software": software, "env": env}))
         self._setup, self._lock, self._is_shut = setup, threading.Lock(), False
         self._batches: list[_Batch] = []
@@ -243,7 +244,7 @@ class Executor(concurrent.futures.Executor):
                 and len(self._rehearsals) < self._most_rehearsals
                 and not inputs
             ):
-                self._rehearsals[code], waiting.future.is_rehearsed = Rehearsal(call, sent), True
+                self._rehearsals[code], waiting.future.is_rehearsed = Rehearsal(call, sent, self._variables), True
             waiting.future.rehearsal = self._rehearsals.get(code)
             if not self._batches or not self._batches[-1].add(sent.data, waiting, self._files):
                 batch = _Batch(self._python, self._files, self._options, self._prelude)

@@ -71,6 +71,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._constants: dict[object, object] = {}
         self._code_bytes: set[bytes] = set()
         self.reach = Reach()
+        self.draws_anew = False  # whether a job gets a generator with another state than the caller's
         self.classes: dict[str, type] = {}
         self.script: dict[str, object] = {}
         """The script's functions and classes, by the names under which a process pool looks for them."""
@@ -118,7 +119,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.reach.read(value.__code__, "__main__", "")
         if kind is _CACHED and value.__module__ in self._own_names:  # what it holds may be private, or one process's
             return _cached, (value.__wrapped__, value.cache_parameters())
-        if special := self._generators.reduce(value) or reducers.native(value) or self._instance(value):
+        if special := self._generators.reduce(value):
+            self.draws_anew = True
+            return special
+        if special := reducers.native(value) or self._instance(value):
             return special
         if kind is CodeType:
             self.reach.read(value, "", "")

@@ -87,6 +87,7 @@ class Plan(NamedTuple):
     other_settings: list[assigned.Setting]
     uses_root: bool
     for_messages: list[str]  # as in Effects; such a global stays the import's own if it is not sent
+    arguments: list[str] | None  # the session's, if the code may read them
 
 
 class Received(NamedTuple):
@@ -170,6 +171,8 @@ def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Recei
     assigned.apply(plan.other_settings)
     if plan.uses_root or settings.is_started("ROOT"):
         rootrandom.seed_shared()
+    if plan.arguments is not None:
+        sys.argv[1:] = plan.arguments
     _kept.append(subclasses)
     # What an import lacked counts if it may have shaped an object that was kept, or a package's settings.
     ledger.kept = {lack for lack in ledger.imported if kept.used or os.path.basename(lack[0]) in plan.file_names}

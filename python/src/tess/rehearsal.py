@@ -11,26 +11,31 @@ import random
 import subprocess
 import sys
 import tempfile
+import time
+from collections.abc import Container
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from tess import calls, comparing, forks, opened, parcel, results, rootrandom, sending, witness
+from tess import calls, checking, comparing, forks, opened, parcel, results, rootrandom, sending, witness
 from tess.sending import Sent
 
 _MOST_SECONDS, _MOST_BYTES = 5, 1 << 30  # that the job's call may have taken
 _PATIENCE = 30  # seconds, for each run here
+_MOST_REPEATS = 20  # more of them before a refusal
 
 
 class Rehearsal:
     """Keeps a fork of the session as it was at the call. No run in it can write a file or reach the network."""
 
-    def __init__(self, call: calls.Call, sent: Sent) -> None:
+    def __init__(self, call: calls.Call, sent: Sent, given: Container[str]) -> None:
+        """`given` has the variables of env=."""
+        lost = {name for name in sent.variables if name not in given and not checking.STARTING.fullmatch(name)}
         self.verdict = ""
         self._fork: Connection | None = None
         with sending.lock, suppress(OSError, forks.Failed):
-            self._fork = forks.leave(lambda output: _judge(call, sent, output))
+            self._fork = forks.leave(lambda output: _judge(call, sent, lost, output))
 
     def hold(self, output: bytes | None) -> None:
         """Compare with what the call's job has left, if anything, and let the fork go."""
@@ -48,7 +53,7 @@ def _states(of_root: list[Any]) -> list[object]:
     return [*witness.randomness(), *(copy.deepcopy(generator).Rndm() for generator in of_root)]
 
 
-def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
+def _judge(call: calls.Call, sent: Sent, lost: set[str], output: bytes) -> str:
     def flat(pickled: bytes) -> comparing.Flat:
         return comparing.flatten(results.Reader(pickled, sent.classes).load()[0])
 
@@ -77,7 +82,8 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
             application.write_bytes(parcel.application("calls", {f"call {calls.AT_HOME}": sent.data, "prelude": b""}))
             env = {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), "PYTHONHASHSEED": seed}
             answer = application.with_name("answer")
-            subprocess.run([sys.executable, application, calls.AT_HOME, answer], env=os.environ | env, check=True)
+            env = {name: text for name, text in os.environ.items() if name not in lost} | env
+            subprocess.run([sys.executable, application, calls.AT_HOME, answer], env=env, check=True)
             return flat(answer.read_bytes())
 
         return forks.run(run, _PATIENCE)
@@ -87,6 +93,8 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
         return ""
     if evidence.possible_lacks and (path := forks.run(reads, _PATIENCE)):
         return f"the job cannot see {path}, which the function reads here: put it in send="
+    if sent.draws_anew:
+        return ""
     theirs, (ours, drawn) = comparing.flatten(value), forks.run(in_session, _PATIENCE)
     if comparing.have_same_numbers(theirs, ours):
         return ""
@@ -99,9 +107,15 @@ def _judge(call: calls.Call, sent: Sent, output: bytes) -> str:
         fresh = anew(seed) if ways else {}
         if any(_differs(way, theirs, fresh) for way in ways):  # or some of many random numbers might agree by chance
             return ""
+    until = time.monotonic() + _PATIENCE / 3
+    for _ in range(_MOST_REPEATS):  # a toy with a generator of its own and few answers may seem steady by chance
+        if ways and time.monotonic() < until:
+            again = forks.run(in_session, _PATIENCE)[0]
+            ways = {way for way in ways if not _differs(way, ours, again)}
     if not (what := ways and _differs(min(ways), theirs, ours)):
         return ""
     return (
         f"the function computes something else in a job than here: {what}. A job does not run your script or "
-        "notebook, so make packages' settings in setup=. If the difference is meant, use check=False"
+        "notebook, so make packages' settings in setup=, and give variables in env=. "
+        "If the difference is meant, use check=False"
     )

@@ -158,6 +158,7 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
         assigned.made(own, reach),
         uses_root,
         sorted(effects.for_messages),
+        None if reach.attributes.isdisjoint(assigned.READ_ARGUMENTS) else sys.argv[1:],
     )
 
 
@@ -165,6 +166,8 @@ class Sent(NamedTuple):
     data: bytes  # what receiving.loads takes
     classes: dict[str, type]  # those that are in it, by their ids
     plan: Plan
+    draws_anew: bool  # as in Pickler
+    variables: set[str]  # those of the session's environment that the code names, and its imports do not set
 
 
 def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has_setup: bool = False) -> Sent:
@@ -193,4 +196,5 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has
         subclasses = sorted(load.subclasses, key=lambda pair: (order.get(id(pair[0]), ""), repr(pair[0])))
         pickler.dump((last, subclasses))
         pickler.dump(pickler.script.copy())
-    return Sent(out.getvalue(), pickler.classes, plan)
+    variables = (load.reach.texts & os.environ.keys()) - plan.environment.keys()
+    return Sent(out.getvalue(), pickler.classes, plan, pickler.draws_anew, variables)

@@ -41,6 +41,8 @@ _POWERS = {0: "stays as it is", 0.5: "grows only as a square root", -0.5: "shrin
 _CLOCK, _MOST_READS = re.compile(r"(time|perf_counter|monotonic|process_time)(_ns)?|now"), 8
 _NO_SUM = "is not a sum over events: it"
 _REMEDY = "Keep constants, means and extremes out of the result, seed from chunk.seed, or give a reduce= of your own"
+_SETS = "Other processes would count them again, so return a set of what you have seen, and count that in your session"
+_OWN_BINS = "has other bins for other events. Give the histogram a range or edges, or give a reduce= of your own"
 
 
 class Order(NamedTuple):
@@ -50,6 +52,7 @@ class Order(NamedTuple):
     so_far: int  # how many the process has had
     rare: Set[str] = frozenset()  # if those entries leave any of these places at 0, a few calls take all,
     search_seconds: float = 0  # or else those that fill them, if a search may take any time
+    plenty: Set[str] = frozenset()  # the ways to which the job's own call has added many events
 
 
 class Outcome(NamedTuple):
@@ -70,6 +73,21 @@ def places(numbers: Flat, most: int = _MOST_PLACES) -> set[str]:
     """Return the ways to some numbers, and to each that is not 0 in those arrays that have at `most` so many."""
     arrays = ((way, leaf) for way, leaf in numbers.items() if 1 < leaf.size <= most)
     return {*numbers, *(f"{way}[{at}]" for way, leaf in arrays for at in np.flatnonzero(leaf).tolist())}
+
+
+def plenty(numbers: Flat) -> set[str]:
+    """Return the ways to counts of over a dozen, and to arrays with as many places filled."""
+    counts = {way: _size(leaf) if leaf.dtype.kind in "iu" else np.count_nonzero(leaf) for way, leaf in numbers.items()}
+    return {way for way, count in counts.items() if count > _FEWEST_ENTRIES}
+
+
+def _is_rebinned(whole: Any, joined: Any) -> bool:
+    """Tell an array whose parts have the whole's total, but at other places."""
+    if joined is None or whole.ndim == 0 or whole.shape != joined.shape:
+        return False
+    with np.errstate(all="ignore"):
+        gap, size = 1.0 * joined - whole, _size(whole)
+        return _size(gap) > 0.01 * size and bool(abs(gap.sum()) < _ROUNDING * size)
 
 
 def _one_of_each_kind(ways: Set[str]) -> set[str]:
@@ -106,7 +124,7 @@ def _summands(answer: object) -> Flat:
 
 
 def _is_alike(a: Any, b: Any, tolerance: float) -> bool:
-    return a.shape == b.shape and bool(np.allclose(a, b, rtol=tolerance, atol=0, equal_nan=True))
+    return b is not None and a.shape == b.shape and bool(np.allclose(a, b, rtol=tolerance, atol=0, equal_nan=True))
 
 
 def _doubles(once: Any, *twice: Any) -> bool:
@@ -156,6 +174,7 @@ class Trial:
         self._unsettled = set[str]()  # the ways that have passed for lack of events, and are to be tried again
         self._rare: Set[str] = set()  # the ways of the order's that the entries fill
         self._stunted_groups: list[tuple[Any, set[str]]] = []  # a few entries, and those of them that hardly grow there
+        self._maybe_rebinned = set[str]()
 
     def outcome(self, patience: int = 0) -> Outcome:
         """The process ends if it has no first answer after `patience` seconds, as when it waits for a lost thread."""
@@ -172,6 +191,8 @@ class Trial:
             return Outcome({"": kept})
         if self._work.reduce or not adding.has_sums(answer):
             return Outcome({}, tried=tried)
+        if forgotten := self._seen_before(answer, entries):
+            return Outcome(dict.fromkeys(forgotten, f" {_NO_SUM} is 0 for events that its process has had. {_SETS}"))
         among = np.arange(100 if self._are_few else max(count, _FEWEST_ENTRIES)) % len(self._events)
         self._rare = rare & filled(answer).keys()
         found, failure = self._broken_laws(entries, among)
@@ -183,6 +204,14 @@ class Trial:
         return Outcome(
             {way.replace(path, witness.ANY_FILE): what for way, what in found.items()}, failure, tried - self._unsettled
         )
+
+    def _seen_before(self, answer: object, entries: Any) -> set[str]:
+        """Find what the job has filled from these very events, and no later call does, as behind a global set."""
+        ways = set(self._order.plenty & _numbers(answer).keys()) if len(entries) == len(self._events) else set()
+        for turn in range(_COPY_ROUNDS):
+            if ways:
+                ways -= filled(self._call(entries) if turn else answer).keys()
+        return ways and ways - self._times(entries)
 
     def _widened(self, entries: Any, lacking: Set[str]) -> Any:
         everything = np.arange(len(self._events))
@@ -209,7 +238,7 @@ class Trial:
 
     def _broken_laws(self, entries: Any, among: Any) -> tuple[dict[str, str], str]:
         found, failure = dict[str, str](), ""
-        for law, some in ((self._with_copies, entries), (self._unlike_its_parts, among)):
+        for law, some in ((self._with_copies, entries), (self._unlike_its_parts, among), (self._rebinned, among)):
             try:
                 found |= law(some)
             except Exception as error:  # the function's, as on a part in which no event passes
@@ -439,6 +468,9 @@ class Trial:
             parts = self._call(entries[:cut], 0, 2 * turn), self._call(entries[cut:], cut, 2 * turn)
             sides = [whole, *copy.deepcopy([*map(_numbers, parts)]), joined := _numbers(_joined(*parts))]
             shuffled = functools.cache(functools.partial(self._shuffled, dice.permutation(entries), 2 * turn + 1))
+            if not turn and not self._are_few:
+                moved = (way for way in filter(_is_content, whole) if _is_rebinned(whole[way], joined.get(way)))
+                self._maybe_rebinned = {way for way in moved if _is_alike(whole[way], shuffled().get(way), _ROUNDING)}
             earlier, suspects = suspects, {}
             for way in filter(_is_content, earlier or whole):
                 if all(way in side and side[way].shape == whole[way].shape for side in sides):
@@ -453,6 +485,21 @@ class Trial:
             f"and {joined[way][at]} from two parts. {_REMEDY}"
             for way, at in places.items()
         }
+
+    def _rebinned(self, among: Any) -> dict[str, str]:
+        """Find an array that owes nothing to chance, and yet in half of the rounds has its parts' counts elsewhere."""
+        dice, times = np.random.default_rng(1), dict.fromkeys(self._maybe_rebinned, 0)
+        for turn in range(ROUNDS):
+            if not times or min(times.values()) >= ROUNDS // 2:
+                break
+            mixed = dice.permutation(among)[: len(among) * 3 // 4]
+            entries, cut = np.sort(mixed), len(mixed) // 2
+            whole, again = _numbers(self._call(entries, 0, 2 * turn)), self._shuffled(mixed, 2 * turn + 1)
+            parts = self._call(entries[:cut], 0, 2 * turn), self._call(entries[cut:], cut, 2 * turn)
+            joined = _numbers(_joined(*parts))
+            steady = (way for way in times.keys() & whole.keys() if _is_alike(whole[way], again.get(way), _ROUNDING))
+            times = {way: times[way] + _is_rebinned(whole[way], joined.get(way)) for way in steady}
+        return {way: f" {_NO_SUM} {_OWN_BINS}" for way, count in times.items() if count >= ROUNDS // 2}
 
     def _shuffled(self, entries: Any, turn: int) -> Flat:
         return _numbers(self._call(entries, 0, turn))

@@ -105,7 +105,8 @@ class Trials:
         rare = trials.places(filled) - self._tried if is_due or has_time else set()
         if not self._is_over and (is_due or rare - filled.keys()):
             self._longest, began = max(self._longest, count), time.monotonic()
-            order = trials.Order(events, chunk, count, self._entries, rare, 2 * seconds * (seconds > _RANGE_SECONDS))
+            search_seconds = 2 * seconds * (seconds > _RANGE_SECONDS)
+            order = trials.Order(events, chunk, count, self._entries, rare, search_seconds, trials.plenty(filled))
             flaws, failure, tried = self._outcome(order, seconds)
             self._seconds_for_bins -= (time.monotonic() - began) * (not is_due)
             self._tried |= rare if failure else tried

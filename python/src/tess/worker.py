@@ -108,6 +108,7 @@ def _reduce(output: Path, parts: list[Path]) -> None:
 class _Mapper:
     def __init__(self) -> None:
         self._folder = Path.cwd()  # which the process leaves for the caller's
+        self._template = sys.argv[:]  # which the function's own arguments may replace
         self._got = _load()
         from tess.trying import Trials  # only now, since numpy starts threads
 
@@ -121,7 +122,9 @@ class _Mapper:
         self._rare_left = witness.MOST_RARE
 
     def serve(self) -> None:
+        theirs, sys.argv[:] = sys.argv[:], self._template
         for _, output, url, first, last, *more in steps():
+            sys.argv[:] = theirs
             self._step, self._trees = chunk.of_step(url, more)
             name, evidence = unquote(url.rpartition("/")[2]), Evidence()
             try:
