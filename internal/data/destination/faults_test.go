@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/net/webdav"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/data/remote/remotetest"
 	"example.org/tess/internal/platform/bugtest"
@@ -218,4 +220,25 @@ func TestRealXRootDClusterKeepsTheManifestFromALateRequest(t *testing.T) {
 		check(t, err)
 		check(t, errors.Join(resp.Body.Close(), f.Check(t.Context(), list.File)))
 	}
+}
+
+// Bug 4821.
+func TestPartsAreTidiedOnAServerThatDeletesOnlyEmptyFolders(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	dav := &webdav.Handler{FileSystem: webdav.Dir(top), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if entries, _ := os.ReadDir(top + r.URL.Path); r.Method == http.MethodDelete && len(entries) > 0 {
+			w.WriteHeader(http.StatusMethodNotAllowed)
+			return
+		}
+		dav.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	f := folderAt(t, &api.Destination{Url: server.URL})
+	parts := filepath.Join(top, f.path, partsFolder)
+	check(t, errors.Join(os.MkdirAll(parts+"/job/a b", 0o777), os.WriteFile(parts+"/job/a b/o", nil, 0o666), os.WriteFile(parts+"/part", nil, 0o666)))
+	check(t, f.Tidy(t.Context()))
+	_, err := os.Stat(parts)
+	want(t, "the parts' folder", err, os.ErrNotExist)
 }

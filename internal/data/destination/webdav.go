@@ -261,10 +261,11 @@ func (d *webDAV) tidy(ctx context.Context, folder string) error {
 }
 
 func (d *webDAV) removeAll(ctx context.Context, name string) error {
+	folder := name
 	if !d.xrootd.Load() {
-		return d.remove(ctx, name+"/")
+		folder += "/"
 	}
-	if err := d.remove(ctx, name); status(err) == 0 { // XRootD deletes only an empty folder
+	if err := d.remove(ctx, folder); status(err) == 0 { // XRootD and SeaweedFS delete only an empty folder
 		return err
 	}
 	entries, err := d.list(ctx, name)
@@ -272,11 +273,16 @@ func (d *webDAV) removeAll(ctx context.Context, name string) error {
 		return unlessGone(err)
 	}
 	for _, entry := range entries {
-		if child := strings.TrimSuffix(entry, "/"); d.checkName(child) == nil {
-			if err := d.removeAll(ctx, name+"/"+child); err != nil {
-				return err
-			}
+		switch child, isFolder := strings.CutSuffix(entry, "/"); {
+		case d.checkName(child) != nil:
+		case isFolder || d.xrootd.Load():
+			err = d.removeAll(ctx, name+"/"+child)
+		default:
+			err = d.remove(ctx, name+"/"+child)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return d.remove(ctx, name)
+	return d.remove(ctx, folder)
 }
