@@ -139,7 +139,7 @@ func (c *Client) Connect() (*http.Client, string, connect.ClientOption) {
 	web := dial.WithToken(c.matchmakers, func() string { return c.token })
 	return web, dial.MatchmakerURL,
 		connect.WithClientOptions(
-			connect.WithInterceptors(retrying(c.patience), c.refusingOldGrids(api.NewTasksClient(web, dial.MatchmakerURL))),
+			connect.WithInterceptors(connect.UnaryInterceptorFunc(takingTurns), retrying(c.patience), c.refusingOldGrids(api.NewTasksClient(web, dial.MatchmakerURL))),
 			connect.WithAcceptCompression("gzip", nil, nil), // it costs the leader more than it saves
 		)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -29,6 +30,24 @@ func fencing(admin api.AdminClient) connect.UnaryInterceptorFunc {
 					return resp, err
 				}
 			}
+		}
+	}
+}
+
+// takingTurns does the same for a user's requests that have no key. The first try only learns its turn.
+func takingTurns(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if _, is := api.Subject(req.Any()); !is {
+			return next(ctx, req)
+		}
+		for turn := "?"; ; {
+			req.Header().Set(api.TurnHeader, turn)
+			resp, err := next(ctx, req)
+			refusal, _ := errors.AsType[*connect.Error](err)
+			if refusal == nil || refusal.Meta().Get(api.TurnHeader) == "" {
+				return resp, err
+			}
+			turn = refusal.Meta().Get(api.TurnHeader)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
@@ -48,6 +49,7 @@ type Server struct {
 	browsers  userLines
 	versions  userLines // by name, which has one owner
 	copies    copyTurns
+	fences    sync.Map // by fenceKey
 }
 
 // New returns a server.
@@ -58,7 +60,7 @@ func (svc *Server) Options() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(api.MaxRequest), connect.WithCompressMinBytes(4<<10),
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.keepRefusals), connect.UnaryInterceptorFunc(svc.WordErrors)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.fenceLateCopies), connect.UnaryInterceptorFunc(svc.keepRefusals), connect.UnaryInterceptorFunc(svc.WordErrors)),
 	)
 }
 
