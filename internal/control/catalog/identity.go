@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -279,8 +280,9 @@ func Unread(r pebble.Reader, f *api.File, claimant string) (bool, error) {
 // Past is what the catalogue knows of the copies of a file's path.
 type Past struct {
 	Copies
-	Read      bool // an entry of the file's size has a hash
-	Unstamped bool // the file is an entry that no origin has been seen with, or that not all have told of
+	Read      bool     // an entry of the file's size has a hash
+	Unstamped bool     // the file is an entry that no origin has been seen with, or that not all have told of
+	Draining  []string // origins that were draining at the entry's first read
 }
 
 // PastOf takes an entry or a listed file.
@@ -296,6 +298,11 @@ func PastOf(r pebble.Reader, f *api.File) (past Past, _ error) {
 			return past, err
 		}
 		past.Unstamped = past.Unstamped || s.GetFile() == f.GetId() && (len(s.GetStamps()) == 0 || s.GetStamps()[api.UnheardStamp] != 0)
+		for key := range s.GetStamps() {
+			if origin, ok := strings.CutSuffix(key, api.DrainingSuffix); ok && s.GetFile() == f.GetId() {
+				past.Draining = append(past.Draining, origin)
+			}
+		}
 		past.Read = past.Read || other.GetSize() == f.GetSize() && len(other.GetHash()) > 0
 	}
 	return past, nil

@@ -53,6 +53,7 @@ type hasher struct {
 
 	mu      sync.Mutex
 	sweeps  map[uint64]*sweep    // by dataset
+	serving map[string]bool      // the origins that were not draining at the last round
 	resting map[string]time.Time // origins that were away or busy, and until when they are not asked
 }
 
@@ -91,7 +92,7 @@ func (h *hasher) work(ctx, round context.Context) error {
 	if err != nil {
 		return err
 	}
-	h.keepOnly(datasets)
+	h.keepOnly(datasets, h.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""))
 	for _, d := range datasets {
 		for s, goOn := h.sweeps[d.GetId()], true; goOn && h.position(s) < d.GetDataset().GetFiles(); {
 			if err := cmp.Or(h.pace.WaitN(ctx, aheadPage), round.Err()); err != nil {
@@ -144,10 +145,17 @@ func byUrgency(r pebble.Reader) (datasets []*catalog.Header, _ error) {
 	return datasets, err
 }
 
-// keepOnly leaves a sweep for each of the datasets, and for no other.
-func (h *hasher) keepOnly(datasets []*catalog.Header) {
+// keepOnly leaves a sweep for each of the datasets, and for no other. All begin again for an origin that has joined or been resumed.
+func (h *hasher) keepOnly(datasets []*catalog.Header, origins []*api.Node) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	before := h.serving
+	h.serving = map[string]bool{}
+	for _, n := range origins {
+		if h.serving[n.GetName()] = !n.GetDraining(); !n.GetDraining() && !before[n.GetName()] {
+			h.sweeps = nil
+		}
+	}
 	sweeps := make(map[uint64]*sweep, len(datasets))
 	for _, d := range datasets {
 		s := h.sweeps[d.GetId()]

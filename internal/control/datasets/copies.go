@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -61,10 +62,10 @@ func holders(origins []*api.Node, f *api.File) []*api.Node {
 }
 
 // awaited reports whether an origin has yet to have its say on a file. seen says that it has had a copy, and suspected that it may have one.
-// An operator does without an origin by draining it.
+// An operator does without an origin by draining it, but one that is reading its copy is still heard out.
 func awaited(origin *api.Node, answer *api.HashResponse, seen, suspected bool) bool {
 	silent := answer == nil || answer.GetPending() || answer.GetFailed()
-	return !origin.GetDraining() && (silent && (seen || suspected) || (answer.GetUnproven() || answer.GetNoFolder()) && seen)
+	return (!origin.GetDraining() || answer.GetPending()) && (silent && (seen || suspected) || (answer.GetUnproven() || answer.GetNoFolder()) && seen)
 }
 
 // Vouch implements api.ReplicasHandler.
@@ -131,6 +132,7 @@ func (svc *Service) SetHash(ctx context.Context, req *api.SetHashRequest) (*api.
 }
 
 // checkFirstRead keeps an entry from getting its hash from a file's old version, or from another file that a link has moved to.
+// It notes in the request which origins' drains must still compare their copies.
 func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest) error {
 	caller := auth.Caller(ctx).GetName()
 	unread, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.File, error) {
@@ -144,6 +146,11 @@ func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest)
 		}
 		if err != nil || len(entry.GetHash()) > 0 {
 			return nil, err
+		}
+		for _, n := range holders(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry) {
+			if n.GetDraining() && n.GetName() != caller && entry.Adler32 == nil {
+				proto.Merge(req, &api.SetHashRequest{Stamps: map[string]uint64{n.GetName() + api.DrainingSuffix: 1}})
+			}
 		}
 		lags, err := catalog.Lags(r, entry, caller, req.GetStamps())
 		if lags {

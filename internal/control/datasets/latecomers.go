@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
@@ -28,15 +29,25 @@ func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api
 
 // unlikeCopy describes a file whose bytes a drain would lose, though an origin that stays lists one of its size.
 func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of string, files []*api.File) (problem string) {
+	unheard := map[*api.File][]*api.Node{}
+	if _, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
+		past, err := catalog.PastOf(r, f)
+		unheard[f] = slices.DeleteFunc(slices.Clone(search.drained), func(n *api.Node) bool { return len(f.GetHash()) == 0 || !slices.Contains(past.Draining, n.GetName()) })
+		return false, err
+	}); err != nil {
+		return err.Error()
+	}
 	comparing, ctx := errgroup.WithContext(ctx)
 	comparing.SetLimit(aheadTurns)
 	for _, f := range files {
-		hadSay := f.Adler32 == nil && len(f.GetHash()) > 0 && len(f.GetOrigins()) > 0 && len(holders(search.staying, f)) > 0
-		if _, done := search.alike.Load(f.GetId()); done || hadSay || len(search.leavers(f)) == 0 {
+		if _, done := search.alike.Load(f.GetId()); done || len(search.leavers(f)) == 0 {
 			continue
 		}
 		comparing.Go(func() error {
-			if !svc.outlastsDrain(ctx, search, f) {
+			if !svc.agreeWithHash(ctx, unheard[f], f) {
+				return fmt.Errorf("%q of %s was first read during the drain, and %s has not shown the same bytes for it: "+
+					"mend or remove that copy, or if it is the right one, copy it again, add the file again and rerun what has read it", f.GetPath(), of, search.leaving)
+			} else if !svc.outlastsDrain(ctx, search, f) {
 				return fmt.Errorf("no origin but %s has shown the same bytes for %q of %s: copy it again", search.leaving, f.GetPath(), of)
 			}
 			search.alike.Store(f.GetId(), true)
@@ -47,6 +58,14 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 		return err.Error()
 	}
 	return ""
+}
+
+// agreeWithHash reports whether each of some origins shows that it has a file's bytes, or no good copy.
+func (svc *Service) agreeWithHash(ctx context.Context, origins []*api.Node, f *api.File) bool {
+	answers := svc.finalHashes(ctx, origins, f, nil)
+	return len(answers) == len(origins) && !slices.ContainsFunc(answers, func(a *api.HashResponse) bool {
+		return a.GetFailed() || len(a.GetHash()) > 0 && !bytes.Equal(a.GetHash(), f.GetHash())
+	})
 }
 
 // leavers returns the draining origins that are expected to have a file, under any path.

@@ -139,3 +139,38 @@ func TestADrainCountsADatasetThatIsAddedAfterItsCheck(t *testing.T) {
 	}
 	g.refuses(`"only" of the dataset`, "admin", "node", "remove", "origin-0")
 }
+
+// Bug 4822.
+func TestADrainComparesAFileThatWasFirstReadWithoutItsOrigin(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(s *api.Settings) { s.LeaseS = 3 })
+	b := g.addMirror()
+	g.Write(g.Archive, "f", []byte("goof"))
+	g.Write(b.dir, "f", []byte("good"))
+	b.noBytes.Store(true)
+	dataset := g.add("f")
+	g.Run("admin", "node", "drain", "b")
+	g.gives("goof", dataset, "f")
+	b.noBytes.Store(false)
+	g.awaitProblem("first read during the drain")
+	g.refuses("first read during the drain", "admin", "node", "remove", "b")
+	g.check(os.Remove(b.dir + "/f"))
+	g.awaitProblem("")
+}
+
+// Bug 4823.
+func TestADrainReadsACopyThatWasComparedLongAgo(t *testing.T) {
+	t.Parallel()
+	g, mirror, stranger := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir(), t.TempDir()
+	g.Write(g.Archive, "f", []byte("good"))
+	g.Write(mirror, "f", []byte("good"))
+	g.Write(stranger, "other", nil)
+	g.addOrigin("mirror", mirror)
+	g.addOrigin("stranger", stranger)
+	g.gives("good", g.add("f"), "f")
+	g.Write(mirror, "f", []byte("goof"))
+	g.refuses("the same bytes", "admin", "node", "remove", "origin-0")
+	g.Write(mirror, "f", []byte("good"))
+	g.Run("admin", "node", "drain", "origin-0")
+	g.awaitProblem("")
+}

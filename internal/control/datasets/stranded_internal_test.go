@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 )
 
 func TestARemovalTakesTheWordOfTheLastSearchWhileTheNextRuns(t *testing.T) {
@@ -54,5 +55,31 @@ func TestAnOldOriginCanBeDrainedOfAFileThatWasReplacedEverywhere(t *testing.T) {
 		if got := svc.outlastsDrain(t.Context(), search, &api.File{Path: "f", Adler32: new(uint32)}); got != want {
 			t.Errorf("where the copy that stays is %q, the drain passes: %v", stays, got)
 		}
+	}
+}
+
+// Bug 4822.
+func TestADrainingOriginThatIsReadingItsCopyIsHeardOut(t *testing.T) {
+	draining := &api.Node{Draining: true}
+	if !awaited(draining, &api.HashResponse{Pending: true, Stalled: true}, true, false) {
+		t.Error("a first read does without it")
+	}
+	if awaited(draining, nil, true, true) || awaited(draining, &api.HashResponse{Failed: true}, true, true) {
+		t.Error("a first read waits for one that is away")
+	}
+}
+
+// Bug 4847.
+func TestDatasetsAreGoneThroughAgainForAnOriginThatIsResumed(t *testing.T) {
+	h, datasets := &hasher{}, []*catalog.Header{{Id: 1, Dataset: &api.Dataset{Files: 1}}}
+	a, b, drained := &api.Node{Name: "a"}, &api.Node{Name: "b"}, &api.Node{Name: "b", Draining: true}
+	for i, c := range []struct {
+		origins []*api.Node
+		again   bool
+	}{{[]*api.Node{a}, true}, {[]*api.Node{a, b}, true}, {[]*api.Node{a, b}, false}, {[]*api.Node{a, drained}, false}, {[]*api.Node{a, b}, true}} {
+		if h.keepOnly(datasets, c.origins); (h.sweeps[1].next == 0) != c.again {
+			t.Errorf("in round %d the sweep is at %d", i, h.sweeps[1].next)
+		}
+		h.sweeps[1].next = 1
 	}
 }
