@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -244,4 +245,26 @@ func TestAFolderIsNotTakenForDeletedWhileTheOldURLIsAway(t *testing.T) {
 		g.Run(strings.Fields(command)[1:]...)
 	}
 	must(0, g.moveTo(t.Context(), next))
+}
+
+// Bug 4824.
+func TestATaskThatEndsWhileAMoveIsCheckedGoesToTheNewURL(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable, l.Settings.LeaseS = true, 60 })
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim")
+	must(0, os.CopyFS(next, os.DirFS(g.disk)))
+	dav := &webdav.Handler{FileSystem: webdav.Dir(next), LockSystem: webdav.NewMemLS()}
+	meanwhile := sync.OnceFunc(func() {
+		g.Try("submit", "--deliver", "disk:late", "--drop-copies", "--", "sh", "-c", "echo >o")
+		g.Try("wait", "2", "--timeout", "3s")
+	})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		meanwhile()
+		dav.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	must(0, g.moveTo(t.Context(), server.URL))
+	g.Run("wait", "2")
+	must(os.Stat(next + "/late/0/o"))
 }

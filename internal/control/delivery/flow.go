@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -36,7 +37,8 @@ type flow struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	user            string
-	url             string // the destination's. At another, a new flow begins.
+	url             string // these two are the destination's
+	stores          []string
 
 	taken    map[uint32]bool // jobs that are loads, are refused, or are done and not yet logged
 	loads    int
@@ -58,12 +60,18 @@ type flow struct {
 func newFlow(p *planner, d *queue.Delivery) *flow {
 	f := &flow{Delivery: d, p: p, taken: map[uint32]bool{}, described: map[uint32][]byte{}, advance: &queue.Advance{}}
 	f.ctx, f.cancel = context.WithCancel(p.ctx)
-	f.url = f.destination().GetUrl()
+	to := f.destination()
+	f.url, f.stores = to.GetUrl(), to.GetStores()
 	return f
 }
 
 func (f *flow) destination() *api.Destination {
 	return f.p.Front.Directory().Destination(f.GetDestination())
+}
+
+// hasMoved reports whether the destination may be other storage by now, so that a new flow must begin.
+func (f *flow) hasMoved(to *api.Destination) bool {
+	return to.GetUrl() != f.url || path.IsAbs(f.url) && !slices.Equal(to.GetStores(), f.stores)
 }
 
 func (f *flow) stir() { f.p.stirred[f] = true }
@@ -89,8 +97,8 @@ func (f *flow) order() (*api.DeliveryOrder, error) {
 	to := f.destination()
 	if to == nil {
 		return nil, fmt.Errorf("grid.yaml no longer has the destination %s", f.GetDestination())
-	} else if to.GetUrl() != f.url {
-		return nil, fmt.Errorf("%s has just been given a new url", f.GetDestination())
+	} else if f.hasMoved(to) {
+		return nil, fmt.Errorf("%s has just been given a new url or other stores", f.GetDestination())
 	}
 	return &api.DeliveryOrder{
 		Destination: to, Folder: f.GetFolder(), SoleCopy: f.GetDropCopies(), Owner: results.Mark(f.GetTask(), f.p.Front.Node.Authority().Certificate),
@@ -102,7 +110,7 @@ func (f *flow) look() {
 	if f.busy || f.resting || f.ctx.Err() != nil || f.loads > f.window()/2 {
 		return
 	}
-	if f.destination().GetUrl() != f.url {
+	if f.hasMoved(f.destination()) {
 		delete(f.p.unlogged, f)
 		f.end()
 		f.p.follow(f.GetTask())

@@ -41,6 +41,15 @@ type move struct {
 	paused   time.Time
 }
 
+// Hold lets nothing be logged as delivered, and so no copy be dropped, until release is called.
+// It must last from before CheckMove until the move has been logged.
+func (svc *Service) Hold(ctx context.Context) (release func(), _ error) {
+	if err := svc.advancing.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { svc.advancing.Release(1) }, nil
+}
+
 // CheckMove refuses a new url for a destination, if the folders that have only copies have not gone there, or what is there is a copy that is or may become outdated.
 // A url with none of the folders is taken for new storage. from is nil if the destination is being added, perhaps again.
 func (svc *Service) CheckMove(ctx context.Context, from, to *api.Destination) error {

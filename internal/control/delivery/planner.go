@@ -158,25 +158,42 @@ func (p *planner) follow(task uint64) {
 // log proposes what the flows have done. If that fails they do it again, and find the files there.
 func (p *planner) log() {
 	const mostFlows = 256
-	c := &queue.Delivered{}
 	var flows []*flow
+	var advances []*queue.Advance
 	for f := range p.unlogged {
-		flows, c.Advances = append(flows, f), append(c.Advances, f.takeAdvance())
+		flows, advances = append(flows, f), append(advances, f.takeAdvance())
 		if delete(p.unlogged, f); len(flows) == mostFlows {
 			break
 		}
 	}
 	p.logging, p.logNow, p.logged = true, len(p.unlogged) > 0, time.Now()
 	p.aside(func() func() {
-		_, err := p.Front.Propose(p.ctx, &queue.Command{Kind: &queue.Command_Delivered{Delivered: c}})
+		err := p.propose(flows, advances)
 		if p.Front.Note(p.ctx, "log what has been delivered", err); err != nil {
 			_ = dial.Pause(p.ctx, 4, logEvery) // post checks ctx
 		}
 		return func() {
 			p.logging = false
 			for i, f := range flows {
-				f.wasLogged(c.GetAdvances()[i])
+				f.wasLogged(advances[i])
 			}
 		}
 	})
+}
+
+// propose leaves out what was done where a destination no longer is.
+func (p *planner) propose(flows []*flow, advances []*queue.Advance) error {
+	release, err := p.Hold(p.ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	c := &queue.Delivered{}
+	for i, f := range flows {
+		if !f.hasMoved(f.destination()) {
+			c.Advances = append(c.Advances, advances[i])
+		}
+	}
+	_, err = p.Front.Propose(p.ctx, &queue.Command{Kind: &queue.Command_Delivered{Delivered: c}})
+	return err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
@@ -48,6 +49,7 @@ type Service struct {
 	gates  sync.Map // by destination and url
 
 	pausedMove atomic.Pointer[move]
+	advancing  *semaphore.Weighted // held while advances are logged, and while a destination is moved
 
 	mu    sync.Mutex
 	news  map[uint64]bool // tasks; nil unless it leads
@@ -63,7 +65,7 @@ type target struct {
 
 // New returns a service.
 func New(cfg Config) *Service {
-	svc := &Service{Config: cfg, heard: make(chan struct{}, 1)}
+	svc := &Service{Config: cfg, heard: make(chan struct{}, 1), advancing: semaphore.NewWeighted(1)}
 	delayed := prometheus.GaugeOpts{Name: "tess_deliveries_delayed", Help: "Deliveries that a destination, a store or a file in the way holds up."}
 	promauto.With(cfg.Front.Node.Metrics).NewGaugeFunc(delayed, func() (count float64) {
 		for range svc.delays.Range {

@@ -27,22 +27,21 @@ func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyR
 	if len(req.GetLayout().GetBudgets()) > 0 && !s.Known(queue.Nights) { // an older leader would let the factories pass it
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a shared budget needs every matchmaker to be of release 0.7 or later: upgrade them first"))
 	}
-	if err := s.checkMoves(ctx, req.GetLayout()); err != nil {
-		return nil, err
-	}
 	resp := new(api.ApplyResponse)
-	_, err := s.change(ctx, func(next *State) error {
-		if req.DryRun {
-			next = proto.CloneOf(next)
-		}
-		before := proto.CloneOf(next.Directory)
-		if err := next.setLayout(req.Layout); err != nil {
-			return err
-		}
-		resp.Changes = describeChanges(before.Layout, next.Directory.Layout)
-		return s.keepsOnlyCopies(before, next.Directory, "")
+	return resp, s.whileMovable(ctx, req.GetLayout(), func(ctx context.Context) error {
+		_, err := s.change(ctx, func(next *State) error {
+			if req.DryRun {
+				next = proto.CloneOf(next)
+			}
+			before := proto.CloneOf(next.Directory)
+			if err := next.setLayout(req.Layout); err != nil {
+				return err
+			}
+			resp.Changes = describeChanges(before.Layout, next.Directory.Layout)
+			return s.keepsOnlyCopies(before, next.Directory, "")
+		})
+		return err
 	})
-	return resp, err
 }
 
 // IssueToken implements api.AdminHandler.

@@ -13,17 +13,29 @@ import (
 	"example.org/tess/internal/control/queue"
 )
 
-// checkMoves comes before a change, and not within it, since it waits for storage outside the grid.
-func (s *Service) checkMoves(ctx context.Context, next *api.Layout) error {
+// whileMovable calls change once the destinations that a layout moves have been checked, and holds their deliveries up meanwhile.
+// The check comes before the change, and not within it, since it waits for storage outside the grid.
+func (s *Service) whileMovable(ctx context.Context, next *api.Layout, change func(context.Context) error) error {
 	state, err := s.latest(ctx)
-	for _, to := range next.GetDestinations() {
-		if from := state.GetDirectory().Destination(to.GetName()); err == nil && isMove(state.GetDirectory(), from, to) && s.MayMoveDestination != nil {
-			if err := s.MayMoveDestination(ctx, from, to); err != nil {
-				return connect.NewError(connect.CodeFailedPrecondition, err)
-			}
+	if err != nil {
+		return err
+	}
+	d := state.GetDirectory()
+	moved := slices.DeleteFunc(slices.Clone(next.GetDestinations()), func(to *api.Destination) bool { return !isMove(d, d.Destination(to.GetName()), to) })
+	if len(moved) == 0 || s.MayMoveDestination == nil {
+		return change(ctx)
+	}
+	ctx, release, err := s.HoldDeliveries(ctx)
+	if err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	defer release()
+	for _, to := range moved {
+		if err := s.MayMoveDestination(ctx, d.Destination(to.GetName()), to); err != nil {
+			return connect.NewError(connect.CodeFailedPrecondition, err)
 		}
 	}
-	return err
+	return change(context.WithoutCancel(ctx)) // or the hold could end before it is logged
 }
 
 // isMove counts a path that a store is no longer to use, since it may be another disk for the other stores.

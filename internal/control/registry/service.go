@@ -35,6 +35,8 @@ type Service struct {
 	MayRemoveOrigin func(ctx context.Context, nodes []*api.NodeState, name string) error
 	// MayMoveDestination, if set, must agree before a destination gets another url.
 	MayMoveDestination func(ctx context.Context, from, to *api.Destination) error
+	// HoldDeliveries is set with it, and keeps its answer true until release is called, for what is proposed under held.
+	HoldDeliveries func(ctx context.Context) (held context.Context, release func(), _ error)
 
 	changing sync.Mutex // one change to the state at a time
 

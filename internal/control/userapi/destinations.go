@@ -10,3 +10,11 @@ import (
 func (svc *Service) MayMoveDestination(ctx context.Context, from, to *api.Destination) error {
 	return svc.delivery.CheckMove(ctx, from, to)
 }
+
+// HoldDeliveries is that of registry.Service.
+func (svc *Service) HoldDeliveries(ctx context.Context) (held context.Context, release func(), err error) {
+	if held, err = svc.front.Log.Pin(ctx); err == nil { // the hold is this leader's alone
+		release, err = svc.delivery.Hold(ctx)
+	}
+	return held, release, err
+}
