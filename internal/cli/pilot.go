@@ -19,6 +19,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/logs"
 	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/pilot"
@@ -92,6 +93,7 @@ func runPilot(cmd *cobra.Command, o *pilotFlags, asJSON bool) error {
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT)
 	defer signal.Stop(signals)
+	logs.GuardDefault()
 	if o.join == "" && !o.check {
 		return usagef("a pilot needs --join, with its site's token")
 	}
