@@ -240,14 +240,28 @@ func trees(r io.ReaderAt, size int64, wanted []tree) (list []tree, err error) {
 	const mostSummed = 2000 // each of an output's is compared with each of an input's
 	summed := 0
 	counts := func(key *riofs.Key) bool {
-		return isTree(*key) || key.ClassName() == folderClass || summedClass.MatchString(key.ClassName())
+		return isTree(*key) || key.ClassName() == folderClass || summedClass.MatchString(key.ClassName()) || isList(key.ClassName())
+	}
+	take := func(path string, read func(columns []string) sample) {
+		if i := slices.IndexFunc(wanted, func(t tree) bool { return t.Path == path }); i >= 0 && (!wanted[i].Summed || summed < mostSummed) {
+			wanted[i].Sample = read(wanted[i].Columns)
+			list, summed = append(list, wanted[i]), summed+1
+		}
+	}
+	member := func(path, class string, data []byte) {
+		if wanted == nil {
+			list = append(list, tree{Path: path, Summed: true})
+		}
+		take(path, func([]string) sample { return sample{"": rounded(summedNumbers(class, data))} })
 	}
 	eachObject(file, "", counts, func(path string, key *riofs.Key) {
-		if wanted != nil {
-			if i := slices.IndexFunc(wanted, func(t tree) bool { return t.Path == path }); i >= 0 && (!wanted[i].Summed || summed < mostSummed) {
-				wanted[i].Sample = sampleOf(file, key, wanted[i].Columns)
-				list, summed = append(list, wanted[i]), summed+1
+		if isList(key.ClassName()) {
+			if wanted == nil || slices.ContainsFunc(wanted, func(t tree) bool { return strings.HasPrefix(t.Path, path+"/") }) {
+				eachSummedMember(file, key, path, member)
 			}
+			return
+		} else if wanted != nil {
+			take(path, func(columns []string) sample { return sampleOf(file, key, columns) })
 			return
 		}
 		t := tree{Path: path, Summed: !isTree(*key)}
@@ -265,14 +279,10 @@ func trees(r io.ReaderAt, size int64, wanted []tree) (list []tree, err error) {
 }
 
 // summedNumbers returns the first bins of a histogram, or a number that stands for a TParameter's. It may panic.
-func summedNumbers(file *riofs.File, key *riofs.Key) (numbers []float64) {
-	const mostBins, largest = 4096, 1 << 20
+func summedNumbers(class string, data []byte) (numbers []float64) {
+	const mostBins = 4096
 	const prime = 1<<24 - 3 // a float32 holds any remainder exactly
-	if key.ObjLen() > largest {
-		return nil
-	}
-	data, _ := dataOf(file, key)
-	class, order := key.ClassName(), binary.BigEndian
+	order := binary.BigEndian
 	if class == "TParameter<int>" || class == "TParameter<float>" { // which ends with its value
 		return []float64{float64(order.Uint32(data[len(data)-4:]) % prime)}
 	} else if strings.HasPrefix(class, "TParameter") {
@@ -299,7 +309,11 @@ func sampleOf(file *riofs.File, key *riofs.Key, columns []string) (s sample) {
 	}
 	defer func() { _ = recover() }() // it has what could be read
 	if !isTree(*key) {
-		s[""] = summedNumbers(file, key)
+		const largest = 1 << 20
+		if s[""] = nil; key.ObjLen() <= largest {
+			data, _ := dataOf(file, key)
+			s[""] = summedNumbers(key.ClassName(), data)
+		}
 		return s
 	}
 	if key.ClassName() == rntupleClass {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func fileOf(data []byte) File {
@@ -100,4 +102,23 @@ func TestASumThatIsMovedIntoARangesOwnHistogramIsACopy(t *testing.T) {
 			t.Errorf("%s: %q, %v", pair, got, err)
 		}
 	}
+}
+
+func TestACopyOfAHistogramInAListIsToldFromARangesOwn(t *testing.T) {
+	var c Reader
+	file := func(name string) File { return fileOf(read(t, "testdata/skims/"+name+".root")) }
+	for name, want := range map[string][]string{
+		"lists-source": {"books/cutflow", "books/inner/map", "books/inner/sumw"}, "lists-own": nil, "sums-own": nil, "sums-filled-on": {"books/cutflow"},
+	} {
+		if got, err := c.Copies(t.Context(), file("lists-source"), file(name)); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s has copied %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestACopyOfASparseHistogram(t *testing.T) {
+	var c Reader
+	file := fileOf(read(t, "testdata/skims/sparse.root"))
+	got, err := c.Copies(t.Context(), file, file)
+	bugtest.Shows(t, err == nil && got == nil, "4816: it is not seen", got)
 }

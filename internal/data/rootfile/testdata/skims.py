@@ -100,3 +100,22 @@ for name, sumw in {"source": 731.5, "own": 12.5, "unit": 1200.0, "whole": 2500.0
 for name, count in (("cutflow", 9), ("cutflow", 1200), ("pt", 1200), ("pt", 2500)):
     with uproot.recreate(f"{name}-{count}.root") as file:
         file[name] = np.array([count, 5, 3], "f8"), np.arange(4.0)
+for name, sumw in {"source": 1000.5, "own": 400}.items():
+    with ROOT.TFile(f"lists-{name}.root", "recreate") as file:
+        books, inner = ROOT.TList(), ROOT.TObjArray()
+        inner.SetName("inner")
+        members = [ROOT.TH1D("empty", "", 1, 0, 1), ROOT.TNamed("note", "text"), ROOT.TH1D("cutflow", "", 3, 0, 3), inner]
+        nested = [ROOT.TH2F("map", "", 1, 0, 1, 1, 0, 1), ROOT.TParameter["double"]("sumw", sumw)]
+        members[2].SetBinContent(1, sumw)
+        nested[0].SetBinContent(1, 1, sumw)
+        for at, member in enumerate(nested):
+            inner.AddAt(member, 2 * at)
+        for member in members:
+            books.Add(member, "hist")
+        file.WriteObject(books, "books")
+        books.Clear("nodelete")
+        inner.Clear()
+with ROOT.TFile("sparse.root", "recreate") as file:
+    sparse = ROOT.THnSparseD("sumw", "", 1, np.ones(1, "i4"), np.zeros(1), np.ones(1))
+    sparse.Fill(np.array([0.5]), 1000.5)
+    file.WriteObject(sparse, "sumw")
