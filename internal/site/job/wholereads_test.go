@@ -55,6 +55,8 @@ func TestAReaderThatSaysItHasTimedOutFailsItsJobAndOneThatHasEnoughDoesNot(t *te
 		run(`curl -s $1 | { head -c 5; exit `+code+`; } | wc -c`).ends(failed, "left a read of a before its end")
 	}
 	run(`curl -s $1 | { head -c 5; exit 28; } || curl -s $1 | wc -c`).gives(map[string]string{"stdout": "AAAAA31457280\n"})
+	run(`curl -s $1 | { head -c 5; exit 28; } || curl -s -r 5- $1 | wc -c`).gives(map[string]string{"stdout": "AAAAA31457275\n"})
+	run(`curl -s $1 | { head -c 5; exit 28; } | wc -c; curl -s -r 31457272- $1`).ends(failed, "left a read of a before its end")
 	run(`curl -s $1 | head -c 5`).gives(map[string]string{"stdout": "AAAAA"})
 	run(`curl -s $1 | wc -c; timeout 0.01 sleep 600; true`).gives(map[string]string{"stdout": "31457280\n"})
 	o := run(`curl -s $1 | bash -c 'read -t 0.01 text; echo ${#text}'`)

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -56,15 +57,31 @@ func (r *run) noteImpatience() {
 	}
 }
 
-// readAgain follows a response that was taken. It makes up for one that was left if it repeats that, or goes to the input's end.
+// readAgain follows a response that was taken. It makes up for one that was left if it repeats that, or resumes it and goes to the input's end.
 func (i *impatience) readAgain(taken *response) {
 	covers := func(left *response, _ bool) bool {
 		a := taken.asked
-		return taken.bytes > 0 && a.input == left.asked.input && (a == left.asked || a.ranges == "" || strings.HasSuffix(a.ranges, "-"))
+		return taken.bytes > 0 && a.input == left.asked.input && (a == left.asked || a.ranges == "" || strings.HasSuffix(a.ranges, "-") && left.resumedBy(a))
 	}
 	if maps.DeleteFunc(i.cut, covers); i.last != nil && covers(i.last, true) {
 		i.last = nil
 	}
+}
+
+// resumedBy reports whether a request starts where this response's reader may have stopped, or before. If all was sent, that could be anywhere,
+// so only the response's start counts.
+func (r *response) resumedBy(a asked) bool {
+	size := a.input.GetFile().GetSize()
+	had, _ := parseRanges(cmp.Or(r.asked.ranges, "bytes=0-"), size)
+	next, _ := parseRanges(a.ranges, size)
+	if len(had) == 0 || len(next) == 0 {
+		return false
+	}
+	reached := slices.MinFunc(had, func(a, b span) int { return cmp.Compare(a.start, b.start) }).start
+	if len(had) == 1 && r.bytes < had[0].length() {
+		reached += r.bytes
+	}
+	return next[len(next)-1].start <= reached
 }
 
 // ownFault is the error for a read that the program must not have left, and has. It needs r.mu.
