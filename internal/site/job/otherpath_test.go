@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -46,4 +47,21 @@ func TestSoftwareDoesNotCoverTheVersionToWhichItsLinkHasMoved(t *testing.T) {
 	b := shell("cat $1/1.3/f", site)
 	b.Software = &api.Shown{Path: site + "/1.2", OtherPath: site + "/current", Tree: m.tree(map[string]string{"f": "1.2"})}
 	m.run(b).ends(machineAtFault, "now leads elsewhere")
+}
+
+func TestSoftwareDoesNotCoverALaterVersionsFolderOfTheSameName(t *testing.T) {
+	site := t.TempDir()
+	must(t, cmp.Or(os.MkdirAll(site+"/1.3/env", 0o755), os.Symlink("1.3", site+"/current"), os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
+	m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	b := shell("cat $1/1.3/env/f", site)
+	b.Software = &api.Shown{Path: "/another-disk/env", OtherPath: site + "/current/env", Tree: m.tree(map[string]string{"f": "1.2"})}
+	m.run(b).gives(map[string]string{"stdout": "1.2"}) // which may be the same folder
+	b.Software.Path = site + "/1.2/env"
+	m.run(b).ends(machineAtFault, "now leads elsewhere")
+	b.Program.Command[2] = "cat $1/1.2/env/f"
+	o := m.run(b)
+	bugtest.Shows(t, o.GetOutcome() == machineAtFault, "4815: a job that never follows the link fails too", o.Report)
 }

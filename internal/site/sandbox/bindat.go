@@ -19,6 +19,7 @@ import (
 func bindAll(plan []mount, who identity, folders map[string]string, own bool) (_ []mount, paths []string, err error) {
 	paths = slices.Sorted(maps.Keys(folders))
 	bound := map[string]string{} // each target's folder
+	host := slices.Clone(plan)
 	for _, at := range paths {
 		before := slices.Clone(plan)
 		if plan, err = bindAt(plan, who, folders[at], at, own); err != nil {
@@ -34,7 +35,7 @@ func bindAll(plan []mount, who identity, folders map[string]string, own bool) (_
 			return nil, nil, fmt.Errorf("cannot show software at %s: on this machine that overlaps its other folder", at)
 		}
 		for other, folder := range bound {
-			if folder == folders[at] && (strays(target, other, paths) || strays(other, target, paths)) {
+			if folder == folders[at] && (strays(host, target, other, paths) || strays(host, other, target, paths)) {
 				return nil, nil, fmt.Errorf("cannot show software at both %s and %s: a link that led to it now leads elsewhere, so add it again", other, target)
 			}
 		}
@@ -44,7 +45,7 @@ func bindAll(plan []mount, who identity, folders map[string]string, own bool) (_
 }
 
 // strays reports whether a link has led one of some software's paths to a folder that is not its other one, such as a later version's.
-func strays(target, other string, paths []string) bool {
+func strays(host []mount, target, other string, paths []string) bool {
 	here, err := os.Stat(target)
 	if err != nil || slices.Contains(paths, target) {
 		return false
@@ -52,7 +53,12 @@ func strays(target, other string, paths []string) bool {
 	if there, err := os.Stat(other); err == nil {
 		return !os.SameFile(here, there)
 	}
-	return filepath.Base(target) != filepath.Base(other)
+	// A machine may have the same folder on a disk of another name. But if it shows one folder that holds both places, the other has been removed.
+	above := filepath.Dir(other)
+	for above != "/" && !within(target, above) {
+		above = filepath.Dir(above)
+	}
+	return filepath.Base(target) != filepath.Base(other) || shown(host, above)
 }
 
 // bindAt adds to a plan a folder that is shown at a path of a user's choosing, in place of whatever is there.
