@@ -10,7 +10,7 @@
 
 Reading the live state was rejected: it can show a commit that a restore would forget.
 
-A busy leader may die with the second store, and log nothing. Its successor then builds the last state that the remaining store knew to be on two, and answers any read whose records are the same there and now. So earlier tasks can be seen and fetched.
+A busy leader may die with the second store, and log nothing. Its successor then builds the last state that the remaining store knew to be on two, and answers any read whose records no earlier leader has [written since](4850-undone-change-passes-as-unchanged.md). So earlier tasks can be seen and fetched.
 
 Reads still wait in three cases, in which nothing that runs has the answer:
 
@@ -18,6 +18,6 @@ Reads still wait in three cases, in which nothing that runs has the answer:
 - The remaining store is not one of the three that keep the log.
 - One or two matchmakers have restarted, and the silent stores could show that their disks are old.
 
-**Test.** `TestOutputsAreReadAfterABusyLeaderHasDiedWithTheSecondStore`, `TestAStillOfWhatIsUnchangedRefusesTheRest`, `TestANewLeaderAnswersReadsWithOneStoreUp` and `TestALeaderThatHasLoggedAPauseTellsNoMoreUntilItHasTakenThatBack`. `TestSeedsWithPauses` checks in the simulation that such a read has all that was told, and that every restore has all that it showed. Its seed 870 showed that a leader must go by what it has proposed, and not only by what it has seen applied. `TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies` has its first form again. `TestASoleMatchmakerAnswersReadsAfterARestartWithOneStoreUp` is expected to fail.
+**Test.** `TestOutputsAreReadAfterABusyLeaderHasDiedWithTheSecondStore`, `TestANewLeaderAnswersReadsWithOneStoreUp` and `TestALeaderThatHasLoggedAPauseTellsNoMoreUntilItHasTakenThatBack`. `TestSeedsWithPauses` checks in the simulation that such a read has all that was told, and that every restore has all that it showed. Its seed 870 showed that a leader must go by what it has proposed, and not only by what it has seen applied. `TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies` has its first form again. `TestASoleMatchmakerAnswersReadsAfterARestartWithOneStoreUp` is expected to fail.
 
 **Cost.** A new logged command, once every matchmaker is upgraded. The end of such an outage takes one more round of the log. The new leader holds a second state meanwhile, on its disk and in memory. Not measured.

@@ -1,7 +1,6 @@
 package logtail
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -16,10 +15,10 @@ import (
 // A new leader is past that state, so it must learn which entry it ends at, and build it again from a store's log.
 // It learns that from the last leader, which logs how far it has got when the stores fail, and tells no more until it has taken
 // that back. One that had no need or no time to may have told a store that two had all its entries. If it did neither, nobody can know.
-// That state then lies between one that two stores had and the present one, so what those two agree on can still be read.
+// That state then lies between one that two stores had and the start of this reign, so what no entry between those has written can still be read.
 
-// A Rebuild applies entries to a state, up to one index, and calls hold with the result. It returns once all have released that.
-type Rebuild func(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], last uint64, hold func(*replica.Still)) error
+// A Rebuild applies entries to a state, and calls hold with what is so after each from first to last. It returns once all have released that.
+type Rebuild func(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], first, last uint64, hold func(*replica.Still)) error
 
 // reigns returns the one before this leader's, and that.
 func (o *office) reigns() (before, own *Reign) {
@@ -44,6 +43,14 @@ func (o *office) lastTold() uint64 {
 	default:
 		return before.GetPausedAt()
 	}
+}
+
+// toldBetween returns the earliest and the latest index at which the last state that was told may end, or zeros.
+func (o *office) toldBetween() (first, last uint64) {
+	if _, own := o.reigns(); own != nil && o.lastTold() == 0 && o.floor > 0 {
+		return o.floor, max(o.floor, own.Index-1)
+	}
+	return o.lastTold(), o.lastTold()
 }
 
 // noteKept takes what a store has heard from its last leader.
@@ -81,28 +88,20 @@ func (o *office) source(index uint64) *api.Node {
 // rebuildTold supplies the state for Told whenever that is needed and missing, until ctx ends.
 func (s *Service) rebuildTold(ctx context.Context, o *office, pass string, key sealer) {
 	for failures := 0; dial.Pause(ctx, failures, time.Minute) == nil; failures++ {
-		var last uint64
+		var first, last uint64
 		var from *api.Node
-		var exact bool
 		if s.until(ctx, func() bool {
-			last, exact = cmp.Or(o.lastTold(), o.floor), o.lastTold() > 0
+			first, last = o.toldBetween()
 			from = o.source(last)
 			return s.told == nil && from != nil && o.ledger.Required && o.stalled() != nil
 		}) != nil {
 			return
 		}
 		err := download(ctx, tailClient(s.states, from.Address, func() string { return pass }), key, func(in *fetched) error {
-			if in.standing.GetBase().GetIndex() > last || in.standing.GetLast().GetIndex() < last || in.standing.GetLeader().Compare(o.self) != 0 {
+			if in.standing.GetBase().GetIndex() > first || in.standing.GetLast().GetIndex() < last || in.standing.GetLeader().Compare(o.self) != 0 {
 				return errGoneOn
 			}
-			return s.Rebuild(in, in.entries, last, func(told *replica.Still) {
-				if !exact {
-					var err error
-					if told, err = told.Unchanged(); err != nil {
-						return // the leadership has ended
-					}
-					defer told.Release()
-				}
+			return s.Rebuild(in, in.entries, first, last, func(told *replica.Still) {
 				s.update(o, func() {
 					if s.office == o && s.told == nil {
 						s.told = told.Hold()

@@ -40,7 +40,7 @@ func TestAStalledReaderDoesNotProlongALeadership(t *testing.T) {
 	s := &Service{changed: make(chan struct{}), Config: Config{
 		Node: &node.Node{Log: slog.New(slog.DiscardHandler)}, Machine: new(Machine), Registry: registry.NewMachine(),
 		Upgrade: func(context.Context) error { return nil }, MayPause: func() bool { return false },
-		Rebuild: func(io.Reader, iter.Seq2[[]*replica.Entry, error], uint64, func(*replica.Still)) error {
+		Rebuild: func(io.Reader, iter.Seq2[[]*replica.Entry, error], uint64, uint64, func(*replica.Still)) error {
 			held.Store(true)
 			<-t.Context().Done()
 			return nil

@@ -18,10 +18,7 @@ import (
 // toldFolder is where a leader builds the last state that was told, beside its own.
 const toldFolder = "told"
 
-var (
-	errReleased = errors.New("the state is no longer needed")
-	errNoRoom   = errors.New("this matchmaker's disk has too little room for a second copy of its state")
-)
+var errNoRoom = errors.New("this matchmaker's disk has too little room for a second copy of its state")
 
 // A rebuilder builds that state, but never in the room that the member's own needs.
 type rebuilder struct {
@@ -31,7 +28,7 @@ type rebuilder struct {
 }
 
 // rebuild implements logtail.Rebuild.
-func (b *rebuilder) rebuild(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], last uint64, hold func(*replica.Still)) error {
+func (b *rebuilder) rebuild(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], first, last uint64, hold func(*replica.Still)) error {
 	if err := cmp.Or(b.room(2*allocated(b.own)), os.MkdirAll(b.dir, 0o700)); err != nil {
 		return err
 	}
@@ -39,18 +36,10 @@ func (b *rebuilder) rebuild(state io.Reader, entries iter.Seq2[[]*replica.Entry,
 	if err != nil {
 		return err
 	}
-	cfg := newMachines().config(dir, "", "")
-	cfg.Before = last + 1
 	whileRoom := func(yield func([]*replica.Entry, error) bool) {
 		entries(func(run []*replica.Entry, err error) bool { return yield(run, cmp.Or(err, b.room(0))) })
 	}
-	_, err = replica.Replay(cfg, roomyReader{state, b}, whileRoom, io.Discard, func(r pebble.Reader) error {
-		b.lend(r, last, hold)
-		return errReleased
-	})
-	if errors.Is(err, errReleased) {
-		err = nil
-	}
+	err = replica.Revisit(newMachines().config(dir, "", ""), roomyReader{state, b}, whileRoom, first, last, func(r pebble.Reader) { b.lend(r, first, hold) })
 	return errors.Join(err, os.RemoveAll(dir))
 }
 

@@ -26,7 +26,7 @@ func TestTheToldStateIsBuiltOnlyWhileThereIsRoom(t *testing.T) {
 			dir: t.TempDir(), own: own, lend: func(pebble.Reader, uint64, func(*replica.Still)) { built = true },
 			disk: func() (int64, int64, error) { defer func() { free = c.later }(); return free, wanted, nil },
 		}
-		err := b.rebuild(bytes.NewReader(state.Bytes()), func(func([]*replica.Entry, error) bool) {}, 1, nil)
+		err := b.rebuild(bytes.NewReader(state.Bytes()), func(func([]*replica.Entry, error) bool) {}, 1, 1, nil)
 		left, _ := os.ReadDir(b.dir)
 		if built != (c.atFirst == c.later) || errors.Is(err, errNoRoom) == built || len(left) > 0 {
 			t.Errorf("with %+v it was built: %t, and left %v: %v", c, built, left, err)

@@ -49,20 +49,9 @@ func found(cfg Config, backup io.Reader, cmds []Command) (results []any, err err
 // It shows that state to each of looks, and returns the last entry's position. cfg.Dir must be empty, and is of no use afterwards.
 func Replay(cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error], backup io.Writer, looks ...func(pebble.Reader) error) (at Mark, err error) {
 	err = offline(cfg, func(d *disk.Disk) error {
-		applied, err := d.Stage(state)
+		applied, err := replay(d, cfg, state, entries)
 		if err != nil {
 			return err
-		}
-		if err := d.Adopt(); err != nil {
-			return err
-		}
-		for run, err := range entries {
-			if run = slices.DeleteFunc(run, func(e *Entry) bool { return cfg.Before > 0 && e.GetIndex() >= cfg.Before }); err == nil && len(run) > 0 {
-				applied, _, err = d.Apply(&core.Apply{After: applied, Entries: run})
-			}
-			if err != nil {
-				return err
-			}
 		}
 		at = Mark{Group: applied.Membership.GetGroup(), Term: applied.Position.Term, Index: applied.Position.Index}
 		s := d.Snapshot()
@@ -75,6 +64,25 @@ func Replay(cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error], bac
 		return disk.Export(s, backup)
 	})
 	return at, err
+}
+
+func replay(d *disk.Disk, cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error]) (*core.Applied, error) {
+	applied, err := d.Stage(state)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.Adopt(); err != nil {
+		return nil, err
+	}
+	for run, err := range entries {
+		if run = slices.DeleteFunc(run, func(e *Entry) bool { return cfg.Before > 0 && e.GetIndex() >= cfg.Before }); err == nil && len(run) > 0 {
+			applied, _, err = d.Apply(&core.Apply{After: applied, Entries: run})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return applied, nil
 }
 
 // offline opens the disk of a member that is not running.
