@@ -68,3 +68,7 @@ func TestNoWaiverIsGivenInHasteOrWhileARegionIsSilent(t *testing.T) {
 func TestSeedsWithZones(t *testing.T) {
 	testSeeds(t, func(w *world) { w.zones = true }, "zones are waived")
 }
+
+func TestSeedsWithZonesAndPauses(t *testing.T) {
+	testSeeds(t, func(w *world) { w.zones, w.pauses = true, true }, "zones are waived", "a new leader reads the last state that was told")
+}

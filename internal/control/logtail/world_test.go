@@ -189,7 +189,8 @@ func (w *world) lead(l *leader) {
 		} else if l.office != nil && !slices.ContainsFunc(l.log[l.committed:], func(e entry) bool { return e.command != nil }) {
 			if w.pauses {
 				c = l.office.pause(l.committed)
-			} else if w.zones {
+			}
+			if c == nil && w.zones {
 				c = l.office.waive(l.committed, 0)
 			}
 		}
