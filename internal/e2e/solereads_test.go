@@ -38,16 +38,15 @@ func TestASoleMatchmakerThatHasRestartedCanRemoveTwoLostStores(t *testing.T) {
 		}
 	}
 	join(sole, stores[0], stores[1], stores[2])
+	g.Write(g.Work, "grid.yaml", []byte("regions: [{name: r0, sites: [s]}]\nsettings: {lease: 2s}\n")) // stores wait two leases for one that is away
+	g.Run("admin", "apply", "grid.yaml")
 	g.Run("submit", "--", "true")
-	for _, name := range []string{sole, stores[1], stores[2]} {
+	for _, name := range []string{sole, stores[0], stores[1], stores[2]} {
 		g.Kill(name)
 	}
-	join(sole, stores[3], stores[4])
-	var said string
-	g.Eventually("the leader has asked the new stores", func() bool {
-		var code int
-		_, said, code = g.Try("admin", "node", "remove", stores[1])
-		return code == 0 || strings.Contains(said, "still counting")
-	})
-	bugtest.Shows(t, strings.Contains(said, "still counting"), "4701: the new stores wait for the leader, and that for the removal", said)
+	join(sole, stores[0], stores[3], stores[4])
+	for _, lost := range stores[1:3] {
+		g.Eventually(lost+" is removed", func() bool { _, _, code := g.Try("admin", "node", "remove", lost); return code == 0 })
+	}
+	g.Run("submit", "--", "true")
 }

@@ -355,7 +355,8 @@ func (o *office) stalled() error {
 	case !o.suffice(hopeful):
 		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, make room on them, or add new ones: %s", o.troubles(failed))
 	case o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
-		return fmt.Errorf("after a start, fewer than three matchmakers confirm nothing while the silent stores could know more than they. Start or remove those, or add matchmakers: %s", o.troubles(failed))
+		return fmt.Errorf("after a start, fewer than three matchmakers confirm nothing while the silent stores could know more than they. Start those, with empty folders if their disks are gone for good, or remove them, or add matchmakers: %s",
+			o.troublesOf(func(s *store) bool { return !s.approved && failed(s.trouble) }))
 	}
 	return nil
 }
@@ -364,11 +365,15 @@ func failed(why error) bool { return why != nil && !errors.Is(why, errUntried) }
 
 // troubles gives the first few that pass a test.
 func (o *office) troubles(shown func(error) bool) string {
+	return o.troublesOf(func(s *store) bool { return shown(s.trouble) })
+}
+
+func (o *office) troublesOf(shown func(*store) bool) string {
 	const most = 5
 	var lines []string
 	for _, name := range slices.Sorted(maps.Keys(o.stores)) {
-		if why := o.stores[name].trouble; shown(why) && len(lines) < most {
-			lines = append(lines, fmt.Sprintf("%s: %v", name, why))
+		if s := o.stores[name]; shown(s) && len(lines) < most {
+			lines = append(lines, fmt.Sprintf("%s: %v", name, s.trouble))
 		}
 	}
 	return strings.Join(lines, "; ")

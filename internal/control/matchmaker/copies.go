@@ -45,7 +45,9 @@ func (c *copies) mayRemove(ctx context.Context, name string) error {
 		if err := c.auditor.countAll(ctx, rest, found); err != nil {
 			return connect.NewError(connect.CodeUnavailable, err)
 		}
-		problems = found.problems()
+		if problems = found.problems(); len(found.lost) > 0 {
+			problems = append(problems, problem{text: "if the grid confirms nothing meanwhile, and the store's disk is gone for good, start it with an empty folder first"})
+		}
 	}
 	if len(problems) == 0 {
 		return nil

@@ -44,12 +44,11 @@ func (s *server) watchDamage(ctx context.Context) error {
 // bytes are kept until the object has been replaced here or two other stores have read theirs, since one other copy may be bad too.
 // Until then they are read again each time, since what failed may have been only the reading.
 func (s *server) findLost(ctx context.Context) error {
-	if !s.caughtUp.Load() {
-		return nil // after a crash the index may list deleted objects, whose bytes are gone
-	}
-	found := &damage{losses: s.disk.Losses()}
+	caughtUp, found := s.caughtUp.Load(), &damage{losses: s.disk.Losses()}
 	dropped, err := s.disk.Dropped()
-	if err != nil {
+	// After a crash the index may list deleted objects, whose bytes are gone. A store that has dropped nothing
+	// need not wait to hear of those, and must not: the leader may tell nothing until a lost store has been removed.
+	if err != nil || len(dropped) > 0 && !caughtUp {
 		return err
 	}
 	for ids := range slices.Chunk(dropped, surveyBatch) {
