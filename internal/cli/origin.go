@@ -32,6 +32,9 @@ func newOriginCommand() *cobra.Command {
 		if err := open(); err != nil {
 			return err
 		}
+		if !where.Remote() {
+			cfg.Folder = where.Location
+		}
 		return origin.Run(ctx, n, cfg)
 	})
 	cmd.Use += " --archive LOCATION"

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -12,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -242,18 +242,23 @@ func (svc *Server) retryAfter() string {
 // CheckDisk keeps room for the accepted work to finish.
 func (svc *Server) CheckDisk() error {
 	free, wanted, err := svc.Disk()
-	if err == nil && free < wanted {
+	if err != nil {
+		return fmt.Errorf("the matchmaker cannot measure its disk: %w", err)
+	} else if free < wanted {
 		return record.Refuse(record.ErrFull, "the matchmaker has %s of disk left, which it keeps for accepted jobs", units.Size(free).Human())
-	} else if err == nil && svc.Room != nil {
+	} else if svc.Room != nil {
 		return svc.Room()
 	}
-	return err
+	return nil
 }
 
 // Disk returns the bytes that this matchmaker has free, and those below which it takes no new work.
 func (svc *Server) Disk() (free, wanted int64, err error) {
 	const floor, perJob = 1 << 30, 512
-	var disk syscall.Statfs_t
-	err = syscall.Statfs(svc.Node.Dir, &disk)
-	return int64(disk.Bavail) * disk.Bsize, min(floor, int64(disk.Blocks)*disk.Bsize/10) + perJob*int64(svc.Queue.Unended()), err
+	wanted = perJob * int64(svc.Queue.Unended())
+	disk, err := svc.statfs(context.Background())
+	if err != nil {
+		return 0, max(wanted, 1), err
+	}
+	return int64(disk.Bavail) * disk.Bsize, min(floor, int64(disk.Blocks)*disk.Bsize/10) + wanted, nil
 }

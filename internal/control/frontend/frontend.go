@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +21,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -27,6 +30,9 @@ const (
 	MaxKey      = 200    // bytes of a request's key
 	LargestPage = 10_000 // items in one answer
 )
+
+// DiskPatience is how long a matchmaker waits to hear how much room it has.
+const DiskPatience = 5 * time.Second
 
 // ErrUpgrading refuses, for now, what some matchmaker could not apply.
 var ErrUpgrading = errors.New("this must wait until every matchmaker has been upgraded")
@@ -50,10 +56,13 @@ type Server struct {
 	versions  userLines // by name, which has one owner
 	copies    copyTurns
 	fences    sync.Map // by fenceKey
+	statfs    func(context.Context) (*syscall.Statfs_t, error)
 }
 
 // New returns a server.
-func New(cfg Config) *Server { return &Server{Config: cfg, admission: newAdmission()} }
+func New(cfg Config) *Server {
+	return &Server{Config: cfg, admission: newAdmission(), statfs: liveness.Statfs(cfg.Node.Dir, DiskPatience)}
+}
 
 // Options are those of every handler that users call.
 func (svc *Server) Options() connect.HandlerOption {

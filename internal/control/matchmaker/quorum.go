@@ -10,9 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
@@ -29,8 +31,9 @@ type quorum struct {
 // mount adds the calls that repair a group, and the backup.
 func (q quorum) mount(forward *forwarder, members *registry.Service) {
 	n := q.node
+	statfs := liveness.Statfs(n.Dir, frontend.DiskPatience)
 	n.SetStatus(func() *api.NodeStatus {
-		status := q.diskStatus()
+		status := diskStatus(statfs(context.Background()))
 		status.Vocabulary = api.Vocabulary
 		if !q.log.Verified() {
 			status.Problems = append(status.Problems, "it has not yet read all of its state and found it whole; if that lasts, see its log")
@@ -72,10 +75,9 @@ func (q quorum) mount(forward *forwarder, members *registry.Service) {
 }
 
 // diskStatus warns `tess grid --check` while there is still room for the log at its longest.
-func (q quorum) diskStatus() *api.NodeStatus {
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(q.node.Dir, &disk); err != nil {
-		return &api.NodeStatus{Problems: []string{err.Error()}}
+func diskStatus(disk *syscall.Statfs_t, err error) *api.NodeStatus {
+	if err != nil {
+		return &api.NodeStatus{Problems: []string{"cannot measure its disk: " + err.Error()}}
 	}
 	free, total := int64(disk.Bavail)*disk.Bsize, int64(disk.Blocks)*disk.Bsize
 	status := &api.NodeStatus{FreeBytes: free}

@@ -9,7 +9,7 @@ import (
 	"example.org/tess/internal/syntax/units"
 )
 
-// A room hands the lead over when this member is too low on disk to take new work, and another is not.
+// A room hands the lead over when this member is too low on disk to take new work, or cannot measure it, and another can take some.
 type room struct {
 	disk       func() (free, wanted int64, err error)
 	nodes      func() []*api.NodeState
@@ -25,7 +25,7 @@ func (r room) lead(ctx context.Context) {
 			return
 		}
 		free, wanted, err := r.disk()
-		if err != nil || free >= wanted {
+		if err == nil && free >= wanted {
 			continue
 		}
 		r.handOver(ctx, r.unfit(ctx)...)

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,12 +24,14 @@ import (
 	"example.org/tess/internal/data/origin/archive"
 	"example.org/tess/internal/data/origin/rucio"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 )
 
 // Config is an origin's own settings.
 type Config struct {
 	Archive   archive.Archive
+	Folder    string           // the archive's, if it is one
 	AccessLog string           // a file to which a JSON line is appended for each run of blocks sent; empty for none
 	SpoolSize int64            // bytes of disk for copies of files that were read whole; 0 for none, or DefaultSpool
 	Rucio     *rucio.Catalogue // nil for none
@@ -64,8 +67,14 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	path, listing := api.NewArchiveHandler(s, connect.WithReadMaxBytes(64<<20))
 	n.Handle(path, listing, auth.Data, api.Role_ROLE_MATCHMAKER)
+	own, archived := &mount{dir: n.Dir}, &mount{dir: cfg.Folder}
+	for _, m := range []*mount{own, archived} {
+		if m.dir != "" {
+			go watch(hashing, m, node.StatusInterval(n.Directory()), liveness.Statfs(m.dir, reportSilence))
+		}
+	}
 	n.SetStatus(func() *api.NodeStatus {
-		return &api.NodeStatus{Problems: s.trees.trouble.problems(), Recalling: uint32(s.trees.tape.Recalling())}
+		return &api.NodeStatus{Problems: slices.Concat(own.problems(), archived.problems(), s.trees.trouble.problems()), Recalling: uint32(s.trees.tape.Recalling())}
 	})
 	keepRoster := func(ctx context.Context) error {
 		return archive.KeepRoster(ctx, s.archive, func() time.Duration { return n.Directory().Lease() })
