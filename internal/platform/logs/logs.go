@@ -2,7 +2,6 @@
 package logs
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"log/slog"
@@ -31,52 +30,55 @@ type writer struct {
 	out io.Writer
 
 	mu      sync.Mutex
-	writing bool
+	since   time.Time // when the write under way began; zero if there is none
 	held    []byte
+	written chan struct{} // closed once held has been written
 	dropped int
 }
 
 func (w *writer) Write(line []byte) (int, error) {
-	if !w.hold(line) {
-		done := make(chan struct{})
-		go w.drain(bytes.Clone(line), done)
-		select {
-		case <-done:
-		case <-time.After(patience):
-		}
+	written, since := w.hold(line)
+	select {
+	case <-written:
+	case <-time.After(patience - time.Since(since)):
 	}
 	return len(line), nil
 }
 
-// hold takes a line if an earlier one is still being written. Otherwise the caller must drain.
-func (w *writer) hold(line []byte) bool {
+// hold adds a line to the next write.
+func (w *writer) hold(line []byte) (written <-chan struct{}, since time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case !w.writing:
-		w.writing = true
-		return false
-	case len(w.held) < mostHeld:
+	if len(w.held) < mostHeld {
 		w.held = append(w.held, line...)
-	default:
+	} else {
 		w.dropped++
 	}
-	return true
+	if w.written == nil {
+		w.written = make(chan struct{})
+	}
+	if w.since.IsZero() {
+		w.since = time.Now()
+		go w.drain()
+	}
+	return w.written, w.since
 }
 
-func (w *writer) drain(lines []byte, done chan<- struct{}) {
-	defer close(done)
-	for ; len(lines) > 0; lines = w.next() {
+func (w *writer) drain() {
+	for lines, written := w.next(); written != nil; lines, written = w.next() {
 		_, _ = w.out.Write(lines) // there is nowhere to report that
+		close(written)
 	}
 }
 
-func (w *writer) next() (lines []byte) {
+func (w *writer) next() (lines []byte, written chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if lines = w.held; w.dropped > 0 {
+	if lines, written = w.held, w.written; w.dropped > 0 {
 		lines = fmt.Appendf(lines, "level=WARN msg=\"lines were dropped while this log could not be written\" lines=%d\n", w.dropped)
 	}
-	w.held, w.dropped, w.writing = nil, 0, len(lines) > 0
-	return lines
+	if w.held, w.written, w.dropped, w.since = nil, nil, 0, time.Now(); written == nil {
+		w.since = time.Time{}
+	}
+	return lines, written
 }

@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -38,6 +39,28 @@ func TestALogThatHangsIsWaitedForOnce(t *testing.T) {
 		if len(got) > mostHeld+4000 || !strings.Contains(got, "n=900\n") || !strings.Contains(got, "dropped") || !strings.HasSuffix(got, "mended\n") {
 			t.Errorf("the log has %d bytes, and ends in %q", len(got), got[len(got)-200:])
 		}
+	})
+}
+
+type slowDisk struct{ lines chan string }
+
+func (d slowDisk) Write(p []byte) (int, error) {
+	time.Sleep(patience / 4)
+	d.lines <- string(p)
+	return len(p), nil
+}
+
+// The process may exit as soon as its last line is logged.
+func TestALineIsWrittenOnReturnThoughAnotherWasUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := slowDisk{make(chan string, 2)}
+		log := &writer{out: disk}
+		go fmt.Fprintln(log, "first")
+		synctest.Wait()
+		if fmt.Fprintln(log, "last"); len(disk.lines) != 2 {
+			t.Errorf("%d lines of two are written", len(disk.lines))
+		}
+		time.Sleep(patience)
 	})
 }
 
