@@ -24,8 +24,11 @@ func (svc *Service) bill(ctx context.Context, b *queue.Bill) error {
 // BillGroup makes the caller's uploads count for their first group, as their outputs do. It refuses if that has reached its quota.
 func (svc *Service) BillGroup(ctx context.Context, objects ...string) error {
 	groups := auth.Caller(ctx).GetGroups()
-	if len(groups) == 0 {
+	if len(groups) == 0 || !svc.Front.Known(queue.Mended) {
 		return nil
+	}
+	if err := svc.LogQuotas(ctx); err != nil { // one may just have been set
+		return err
 	}
 	return svc.bill(ctx, &queue.Bill{Objects: objects, Group: groups[0]})
 }

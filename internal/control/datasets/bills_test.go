@@ -51,6 +51,22 @@ func TestUploadsAndSoftwareCountAgainstAGroupsQuota(t *testing.T) {
 	}
 }
 
+func TestAGroupsQuotaHoldsAsSoonAsItIsSet(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	alice, file, layout := g.as("alice", "higgs"), g.file("f", rand.Text()), g.Run("admin", "layout")
+	set := func(quota string) {
+		g.Run("admin", "apply", g.file("grid.yaml", layout+"\ngroups: [{name: higgs, quota: "+quota+"}]\n"))
+	}
+	for range 2 { // a chore may come in between by chance
+		set("10B")
+		alice.refuses("the group higgs stores", "dataset", "upload", "d", file)
+		set("1GB")
+		alice.Run("dataset", "upload", "d", file)
+		alice.Run("dataset", "rm", "d")
+	}
+}
+
 func TestAKeyIsForOneListOfFiles(t *testing.T) {
 	t.Parallel()
 	g := start(t, func(*api.Settings) {})

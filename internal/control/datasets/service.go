@@ -21,6 +21,9 @@ import (
 type Config struct {
 	Withdraw func(ctx context.Context, shares []uint64, untilMs int64) error // if set, it ends the capabilities of some shares
 
+	// LogQuotas gives the queue the groups' quotas if they have changed.
+	LogQuotas func(context.Context) error
+
 	Front *frontend.Server
 	Live  Live
 	// Outputs fills a listing with a task's outputs, which are not removed until release is called.

@@ -81,7 +81,8 @@ func New(cfg Config) *Service {
 		stores: storeclient.New(toStores, cfg.Directory),
 		trees:  newTaskSet(), starts: newTaskSet(),
 	}
-	svc.Datasets = datasets.New(datasets.Config{Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings, Withdraw: cfg.Withdraw})
+	logQuotas := func(ctx context.Context) error { return svc.delivery.LogQuotas(ctx, false) }
+	svc.Datasets = datasets.New(datasets.Config{LogQuotas: logQuotas, Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings, Withdraw: cfg.Withdraw})
 	svc.delivery = delivery.New(delivery.Config{Front: svc.front, Tasks: svc, Stores: storeclient.New(toStores, cfg.Directory), LockOutputs: svc.outputs.lock})
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {
