@@ -172,7 +172,9 @@ func findWarnings(nodes []*api.NodeState, policy placement.Policy) (warnings []s
 
 // furtherCopies says what keeps the stores' counts from showing that each object has as many copies as the settings ask.
 func (e evidence) furtherCopies() (problems []problem) {
-	if e.policy.Copies <= placement.Least {
+	if len(e.stores.stores) == 1 { // the matchmakers of a new grid are checked before any joins
+		return []problem{{check: checkNoCommits, text: "the grid has one store, and no job commits until two have its output: add another"}}
+	} else if e.policy.Copies <= placement.Least {
 		return nil
 	}
 	if n := len(placement.Staying(e.stores.stores)); n < e.policy.Copies {

@@ -53,6 +53,15 @@ func TestEachTroubleTripsItsCheck(t *testing.T) {
 	}
 }
 
+func TestAGridWithOneStoreFailsTheCheck(t *testing.T) {
+	for stores, want := range []int{0, 1, 0} {
+		found := evidence{stores: storePoll{stores: make([]*api.Node, stores)}}
+		if got := found.furtherCopies(); len(got) != want {
+			t.Errorf("with %d stores the problems are %v", stores, got)
+		}
+	}
+}
+
 func TestEachCheckHasAnAlert(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	if err != nil {
