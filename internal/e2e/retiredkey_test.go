@@ -70,9 +70,33 @@ func TestAMemberThatMissedTheNewKeyOfARestoreGetsItWithNoLeader(t *testing.T) {
 	}
 }
 
+func TestAStoreThatJoinedAfterTheBackupOutlivesItsRetiredKey(t *testing.T) {
+	t.Parallel()
+	g := gridtest.PrepareCentre(t, 3, 4)
+	members, stores := named(g, "matchmaker"), named(g, "store")
+	late := stores[3]
+	startNodes(t, g, slices.Concat(members, stores[:3])...)
+	awaitHealthy(g)
+	lateIsUp := func() bool {
+		state, _ := g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))
+		return slices.ContainsFunc(state.GetNodes(), func(n *api.NodeState) bool { return n.GetNode().GetName() == late && n.GetUp() })
+	}
+	g.Run("admin", "backup", "b")
+	startNodes(t, g, late)
+	g.Eventually("it has joined", lateIsUp)
+	retireKey(g)
+	restoreWithNewAdmin(t, g, members)
+	startNodes(t, g, members[0])
+	g.Eventually("it is back", lateIsUp)
+}
+
 // backUpAndRetire writes the backup b, and then retires its only key.
 func backUpAndRetire(g *gridtest.Grid) {
 	g.Run("admin", "backup", "b")
+	retireKey(g)
+}
+
+func retireKey(g *gridtest.Grid) {
 	g.Run("admin", "key", "rotate")
 	g.Run("admin", "token", "issue", "admin", "admin", "--save", localgrid.ConfigPath(g.Dir))
 	g.Eventually("the key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })

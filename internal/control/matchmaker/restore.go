@@ -79,6 +79,7 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	restorer := registry.Restorer{Machine: m.registry, Dir: made, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
 	if found.Forgotten != nil {
 		restorer.Forgotten, restorer.Issued = found.Forgotten.Registry.GetDirectory(), found.Forgotten.Issued
+		restorer.NodeTokens = found.Forgotten.Registry.GetNodeTokens()
 	}
 	cfg.Machines[registry.Tag] = restorer
 	if _, err = replica.Restore(cfg, state, first...); err != nil {

@@ -22,6 +22,7 @@ type Restorer struct {
 	StoresEpoch        uint64                  // of the newest directory that a store has
 	Forgotten          *api.Directory          // the last of the history that is left out, if it is known
 	Issued             *api.ListTokensResponse // by that history
+	NodeTokens         map[string]string       // of the servers that it ended with
 }
 
 // keepIssued leaves each name with its account, since logins and tokens outlive the history that gave them, and a ban is of an account.
@@ -57,7 +58,7 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	if r.Forgotten != nil {
 		d.Withdrawn = r.Forgotten.GetWithdrawn()
 		if next.recallKeys(r.Forgotten); next.trustsRetiredKey() {
-			next.retireBackupsKeys(slices.Collect(maps.Values(next.NodeTokens)))
+			next.retireBackupsKeys(slices.AppendSeq(slices.Collect(maps.Values(next.NodeTokens)), maps.Values(r.NodeTokens)))
 		}
 	}
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
