@@ -9,6 +9,6 @@
 **Fix.** The leader fails a job once its attempts have all ended that way on one machine for `max_wait`, and gives the machine's fault as the reason. No logged command changes.
 Keeping the queue's timer running would not do: the job is bound again at once, so a sweep seldom finds it waiting.
 
-**Test.** `retry.TestAJobWhoseOnlyMachineNeverStartsItFailsAtMaxWait`. It replaces an expected failure that drove the queue without a leader.
+**Test.** `retry.TestAJobWhoseOnlyMachineNeverStartsItFailsAtMaxWait`. It replaces an expected failure that drove the queue without a leader. `TestTheLeaderFailsAJobThatItsOnlyMachineHasNotStartedForMaxWait` has the leader apply the rule.
 
 **Cost.** The wait counts from the end of the first such attempt, which may itself have lasted `max_wait`. The time between two attempts counts for a quarter of `max_wait` at most, since the clock may have jumped.
