@@ -6,7 +6,7 @@
 
 **Cause.** A backup holds the authority's key, which signs every server's certificate and opens the stores' copy of the log. All stores share one key, and copy any object for each other.
 
-**Fix.** None has landed. One attempt at the regional store's part was built, and failed. None was built for the backup's part.
+**Fix.** None has landed. One attempt at the regional store's part was built, and failed. None was built for the backup's part, for the reason at the end.
 
 The attempt is [a patch](../countersigned-capabilities.patch). Matchmakers add an Ed25519 signature to each capability for the stores, which hold only the public key.
 With it a central store refuses a capability that a regional one has made, and the patch's `TestARegionsStoreCannotMakeACapability` passes. But its second test fails:
@@ -29,6 +29,13 @@ These designs were only worked through against the code.
 
 The manual now says which thefts a rotation answers, and that the others need a new grid.
 
+**Why no rotation can shut out a backup.** A backup holds the keys of its day and the authority's key. Retiring ends the first. The second gives two powers, and each is enough to take the grid.
+
+1. It reads the stores' log, which has every later key. That is how a restore works. We promise that any backup will do, however old, even after a retirement and with the admin's own credential lost. That admin has the file and a way to the stores' ports. The thief has the same bytes, and sends the same calls. So a store that refuses the thief refuses that admin, whose confirmed work is then lost.
+2. It signs certificates. Every `client.yaml` and join token trusts the authority and nothing else, and a user's file hears of no rotation. Such a client cannot tell a matchmaker from the thief, and sends either its token, which is of the newest key.
+
+Giving up the promise would end only the first. The second ends only when every such file names another authority, which is what starting a new grid does. A backup without the authority's key could restore nothing that those files trust. One that is sealed with a passphrase makes the theft harder, but changes nothing once both are stolen.
+
 **What stays open.** Both parts.
 
-**Test.** `TestARegionsStoreCannotReadTheCentresOutputs`, which is expected to fail.
+**Test.** `TestARegionsStoreCannotReadTheCentresOutputs` and `TestABackupFromBeforeAKeyWasRetiredDoesNotGiveTheNextKey` are expected to fail.
