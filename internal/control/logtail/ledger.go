@@ -59,7 +59,7 @@ func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
 }
 
 func (l *Ledger) after(c *Command) *Ledger {
-	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession(), Anywhere: l.GetAnywhere()}
+	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession(), Anywhere: l.GetAnywhere(), WaivedBy: l.GetWaivedBy()}
 	switch kind := c.Kind.(type) {
 	case *Command_Begin:
 		next.Reigns = append(slices.Clone(next.Reigns[max(len(next.Reigns)+1-reignsKept, 0):]), kind.Begin)
@@ -70,7 +70,9 @@ func (l *Ledger) after(c *Command) *Ledger {
 			next.Reigns = append(slices.Clone(next.Reigns[:last]), reign)
 		}
 	case *Command_Anywhere:
-		next.Anywhere = kind.Anywhere
+		next.Anywhere, next.WaivedBy = kind.Anywhere, 0
+	case *Command_WaivedBy:
+		next.WaivedBy = kind.WaivedBy
 	case *Command_Require:
 		next.Required = true
 	case *Command_Succeeded:

@@ -26,11 +26,12 @@ const (
 
 type Ledger struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`          // of this group: above that of every earlier one that the stores knew at its restore
-	Required      bool                   `protobuf:"varint,2,opt,name=required,proto3" json:"required,omitempty"`    // nothing is told until the stores have it
-	Reigns        []*Reign               `protobuf:"bytes,3,rep,name=reigns,proto3" json:"reigns,omitempty"`         // the latest, in order
-	Succession    *Succession            `protobuf:"bytes,4,opt,name=succession,proto3" json:"succession,omitempty"` // from a restore until its stores have been claimed
-	Anywhere      bool                   `protobuf:"varint,5,opt,name=anywhere,proto3" json:"anywhere,omitempty"`    // a small group may come to count two stores of one zone
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                        // of this group: above that of every earlier one that the stores knew at its restore
+	Required      bool                   `protobuf:"varint,2,opt,name=required,proto3" json:"required,omitempty"`                  // nothing is told until the stores have it
+	Reigns        []*Reign               `protobuf:"bytes,3,rep,name=reigns,proto3" json:"reigns,omitempty"`                       // the latest, in order
+	Succession    *Succession            `protobuf:"bytes,4,opt,name=succession,proto3" json:"succession,omitempty"`               // from a restore until its stores have been claimed
+	Anywhere      bool                   `protobuf:"varint,5,opt,name=anywhere,proto3" json:"anywhere,omitempty"`                  // a small group may come to count two stores of one zone
+	WaivedBy      uint64                 `protobuf:"fixed64,6,opt,name=waived_by,json=waivedBy,proto3" json:"waived_by,omitempty"` // the run of the last leader that has come to do so, since anywhere was set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +99,13 @@ func (x *Ledger) GetAnywhere() bool {
 		return x.Anywhere
 	}
 	return false
+}
+
+func (x *Ledger) GetWaivedBy() uint64 {
+	if x != nil {
+		return x.WaivedBy
+	}
+	return 0
 }
 
 // A Reign is one term of one process as leader.
@@ -273,6 +281,7 @@ type Command struct {
 	//	*Command_Found
 	//	*Command_Pause
 	//	*Command_Anywhere
+	//	*Command_WaivedBy
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -369,6 +378,15 @@ func (x *Command) GetAnywhere() bool {
 	return false
 }
 
+func (x *Command) GetWaivedBy() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_WaivedBy); ok {
+			return x.WaivedBy
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -397,6 +415,10 @@ type Command_Anywhere struct {
 	Anywhere bool `protobuf:"varint,6,opt,name=anywhere,proto3,oneof"` // sets that of the ledger. Release 0.7 lacks it
 }
 
+type Command_WaivedBy struct {
+	WaivedBy uint64 `protobuf:"fixed64,7,opt,name=waived_by,json=waivedBy,proto3,oneof"` // likewise
+}
+
 func (*Command_Begin) isCommand_Kind() {}
 
 func (*Command_Require) isCommand_Kind() {}
@@ -409,11 +431,13 @@ func (*Command_Pause) isCommand_Kind() {}
 
 func (*Command_Anywhere) isCommand_Kind() {}
 
+func (*Command_WaivedBy) isCommand_Kind() {}
+
 var File_internal_control_logtail_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/control/logtail/ledger.proto\x12\x0ftess.logtail.v1\x1a\x0eapi/tail.proto\"\xc3\x01\n" +
+	"%internal/control/logtail/ledger.proto\x12\x0ftess.logtail.v1\x1a\x0eapi/tail.proto\"\xe0\x01\n" +
 	"\x06Ledger\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brequired\x18\x02 \x01(\bR\brequired\x12.\n" +
@@ -421,7 +445,8 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\n" +
 	"succession\x18\x04 \x01(\v2\x1b.tess.logtail.v1.SuccessionR\n" +
 	"succession\x12\x1a\n" +
-	"\banywhere\x18\x05 \x01(\bR\banywhere\"\x81\x01\n" +
+	"\banywhere\x18\x05 \x01(\bR\banywhere\x12\x1b\n" +
+	"\twaived_by\x18\x06 \x01(\x06R\bwaivedBy\"\x81\x01\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
@@ -436,14 +461,15 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\vmatchmakers\x18\x03 \x03(\tR\vmatchmakers\x12\x14\n" +
 	"\x05drill\x18\x04 \x01(\bR\x05drill\x12\x17\n" +
 	"\amade_ms\x18\x05 \x01(\x03R\x06madeMs\x12\x15\n" +
-	"\x06led_ms\x18\x06 \x03(\x03R\x05ledMs\"\xfc\x01\n" +
+	"\x06led_ms\x18\x06 \x03(\x03R\x05ledMs\"\x9b\x02\n" +
 	"\aCommand\x12.\n" +
 	"\x05begin\x18\x01 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05begin\x12\x1a\n" +
 	"\arequire\x18\x02 \x01(\bH\x00R\arequire\x12\x1e\n" +
 	"\tsucceeded\x18\x03 \x01(\bH\x00R\tsucceeded\x12/\n" +
 	"\x05found\x18\x04 \x01(\v2\x17.tess.logtail.v1.LedgerH\x00R\x05found\x12.\n" +
 	"\x05pause\x18\x05 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05pause\x12\x1c\n" +
-	"\banywhere\x18\x06 \x01(\bH\x00R\banywhereB\x06\n" +
+	"\banywhere\x18\x06 \x01(\bH\x00R\banywhere\x12\x1d\n" +
+	"\twaived_by\x18\a \x01(\x06H\x00R\bwaivedByB\x06\n" +
 	"\x04kindB+Z)example.org/tess/internal/control/logtailb\x06proto3"
 
 var (
@@ -492,6 +518,7 @@ func file_internal_control_logtail_ledger_proto_init() {
 		(*Command_Found)(nil),
 		(*Command_Pause)(nil),
 		(*Command_Anywhere)(nil),
+		(*Command_WaivedBy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

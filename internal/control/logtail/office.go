@@ -39,7 +39,9 @@ type office struct {
 	spreads bool
 	// waived is an index from after the ledger came to say anywhere, or 0. Zones count until two of them have that.
 	waived     uint64
-	fragileFor int // calls of waive
+	fragileFor int  // calls of waive
+	bequeathed bool // a companion had no more need of zones
+	companions companions
 	stores     map[string]*store
 	// heardTerm is that of the last leader of this history whom some store has known in office.
 	heardTerm uint64
@@ -114,7 +116,7 @@ func zones(nodes []*api.Node) map[string]string {
 
 // together reports whether two stores count as one copy of the log.
 func (o *office) together(a, b *store) bool {
-	return a == b || o.spreads && (o.waived == 0 || o.held < o.waived) && a.zone == b.zone
+	return a == b || o.spreads && !o.waives() && a.zone == b.zone
 }
 
 // suffice reports whether the stores that pass a test could have an entry that is told. With one alone, its disk might be the one that is old at a restore.
@@ -165,6 +167,7 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 	}
 	if s.Committed.CompareGroup(o.self) == 0 {
 		o.heardTerm = max(o.heardTerm, s.Committed.GetTerm())
+		o.doubted = o.doubted && !o.companions[s.Committed.GetRun()] // a store is told of a committed point only by a leader in office
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ type Config struct {
 	Registry *registry.Machine
 	// Upgrade returns once no member that lacks the Machine can ever lead, or with ctx's error.
 	Upgrade func(ctx context.Context) error
-	// MayPause reports whether every member knows Command_Pause and Command_Anywhere.
+	// MayPause reports whether every member knows Command_Pause, Command_Anywhere and Command_WaivedBy.
 	MayPause func() bool
 	Rebuild  Rebuild
 	// Recall is registry.Service's.
@@ -56,10 +56,11 @@ type Service struct {
 	// States have connections of their own, so that entries do not wait behind them.
 	entries, states *http.Transport
 
-	mu      sync.Mutex
-	office  *office        // nil unless this member leads
-	told    *replica.Still // the newest state that an Await has let out under this office
-	changed chan struct{}  // closed and replaced when the office has anything new to say
+	mu         sync.Mutex
+	office     *office        // nil unless this member leads
+	told       *replica.Still // the newest state that an Await has let out under this office
+	companions companions
+	changed    chan struct{} // closed and replaced when the office has anything new to say
 }
 
 // New returns a Service, which the caller closes.
@@ -67,7 +68,7 @@ func New(cfg Config) *Service {
 	dial := func(silence time.Duration) *http.Transport {
 		return cfg.Node.Dialer.Control(api.Role_ROLE_STORE, silence)
 	}
-	return &Service{Config: cfg, entries: dial(silence), states: dial(tail.RebaseSilence), changed: make(chan struct{})}
+	return &Service{Config: cfg, entries: dial(silence), states: dial(tail.RebaseSilence), companions: companions{}, changed: make(chan struct{})}
 }
 
 // Close ends the connections.
@@ -262,6 +263,7 @@ func (s *Service) Lead(ctx context.Context) {
 		return
 	}
 	o := newOffice(&api.TailPoint{Epoch: ledger.Epoch, Group: mark.Group, Term: mark.Term, Run: mark.Run}, ledger, s.Log.Small())
+	o.takeOver(s.noteCompanion(mark.Run))
 	_, own := o.reigns()
 	o.paused = own.GetPausedAt() > 0
 	var sessions sync.WaitGroup

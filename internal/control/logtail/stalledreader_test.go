@@ -37,7 +37,7 @@ func TestAStalledReaderDoesNotProlongALeadership(t *testing.T) {
 	grid, err := (&registry.State{Version: 1, CaKey: ca.Key, Directory: &api.Directory{Epoch: 1}}).Command()
 	check(err)
 	var held, ended atomic.Bool
-	s := &Service{changed: make(chan struct{}), Config: Config{
+	s := &Service{companions: companions{}, changed: make(chan struct{}), Config: Config{
 		Node: &node.Node{Log: slog.New(slog.DiscardHandler)}, Machine: new(Machine), Registry: registry.NewMachine(),
 		Upgrade: func(context.Context) error { return nil }, MayPause: func() bool { return false },
 		Rebuild: func(io.Reader, iter.Seq2[[]*replica.Entry, error], uint64, uint64, func(*replica.Still)) error {

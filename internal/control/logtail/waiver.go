@@ -12,18 +12,24 @@ func (o *office) waive(committed uint64, patience int) *Command {
 	}
 	wanted := o.spreads && o.needsWaiver()
 	if !wanted || !o.ledger.GetAnywhere() {
-		o.waived = 0
+		o.waived, o.bequeathed = 0, false
 	} else if o.waived == 0 {
 		o.waived = committed
 	}
 	if o.fragileFor++; !wanted {
 		o.fragileFor = 0
 	}
+	if o.waives() && o.ledger.GetWaivedBy() != o.self.Run {
+		return &Command{Kind: &Command_WaivedBy{o.self.Run}}
+	}
 	if wanted == o.ledger.GetAnywhere() || wanted && o.fragileFor <= patience {
 		return nil
 	}
 	return &Command{Kind: &Command_Anywhere{wanted}}
 }
+
+// waives reports whether any two stores will do.
+func (o *office) waives() bool { return o.bequeathed || o.waived > 0 && o.held >= o.waived }
 
 // needsWaiver reports whether the loss of one more store could leave only one zone. It never gives up a start
 // that zones would allow, whichever of the silent stores return: no two of those share a zone.

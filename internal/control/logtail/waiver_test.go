@@ -70,5 +70,6 @@ func TestSeedsWithZones(t *testing.T) {
 }
 
 func TestSeedsWithZonesAndPauses(t *testing.T) {
-	testSeeds(t, func(w *world) { w.zones, w.pauses = true, true }, "zones are waived", "a new leader reads the last state that was told")
+	testSeeds(t, func(w *world) { w.zones, w.pauses, w.pairs = true, true, true },
+		"zones are waived", "a new leader reads the last state that was told", "a small group does without two stores after an election")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -25,14 +26,15 @@ type entry struct {
 
 // A group is one history of one group of matchmakers. Entry i is at log[i-1].
 type group struct {
-	epoch, id uint64
-	origin    []uint64 // the ids that it was restored with
-	committed []entry
-	term      uint64
-	small     bool
-	suffixes  [][]entry // logs of earlier leaders, from which the next may come
-	leaders   []*leader // the newest last
-	stopped   bool
+	epoch, id  uint64
+	origin     []uint64 // the ids that it was restored with
+	committed  []entry
+	term       uint64
+	small      bool
+	suffixes   [][]entry // logs of earlier leaders, from which the next may come
+	leaders    []*leader // the newest last
+	stopped    bool
+	companions companions // of the processes that run now
 }
 
 func ledgerOf(log []entry) (l *Ledger) {
@@ -53,14 +55,15 @@ func (g *group) ids(upTo uint64) []uint64 {
 }
 
 type leader struct {
-	group     *group
-	self      *api.TailPoint
-	log       []entry
-	begun     uint64 // the index of its reign's entry
-	committed uint64
-	compacted uint64
-	office    *office // nil until its reign is committed
-	sessions  map[string]*session
+	group      *group
+	self       *api.TailPoint
+	log        []entry
+	begun      uint64 // the index of its reign's entry
+	committed  uint64
+	compacted  uint64
+	office     *office // nil until its reign is committed
+	sessions   map[string]*session
+	companions companions
 }
 
 func (l *leader) holds(term, index uint64) bool {
@@ -111,6 +114,7 @@ type world struct {
 	exposed bool
 	pauses  bool // leaders log how far they have told when the stores fail
 	zones   bool // leaders know of zones, and may waive them
+	pairs   bool // a small group may change its leader with no start
 	seen    map[string]int
 }
 
@@ -172,9 +176,13 @@ func (w *world) elect(g *group) {
 	first := uint64(slices.IndexFunc(l.log, func(e entry) bool { return e.term > before })) + 1
 	l.log = append(l.log, w.entry(g.term, &Command{Kind: &Command_Begin{&Reign{Term: g.term, Run: l.self.Run, Index: first, KnowsZones: w.zones}}}))
 	l.begun = uint64(len(l.log))
-	if g.small { // there is no other member to be deposed by
-		g.leaders = nil
+	if !w.pairs || g.companions == nil || w.rand.IntN(3) == 0 { // the members have started again
+		if g.companions = (companions{}); g.small { // there is no other member to be deposed by
+			g.leaders = nil
+		}
 	}
+	l.companions = maps.Clone(g.companions)
+	g.companions[l.self.Run] = true
 	g.leaders = append(g.leaders[max(len(g.leaders)-2, 0):], l)
 }
 
@@ -211,6 +219,7 @@ func (w *world) lead(l *leader) {
 	ledger := w.ledgers[l.log[l.committed-1].id]
 	if l.office == nil {
 		l.office = newOffice(l.self, ledger, g.small)
+		l.office.takeOver(l.companions)
 		var nodes []*api.Node
 		for _, s := range w.stores {
 			nodes = append(nodes, s.node)
@@ -243,6 +252,12 @@ func (w *world) tell(l *leader) {
 	if len(ids) > len(w.told) {
 		if o.waived > 0 && held > o.waived {
 			w.seen["zones are waived"]++
+		}
+		if o.bequeathed {
+			w.seen["a waiver outlasts an election"]++
+		}
+		if l.group.small && !o.doubted && o.count(func(s *store) bool { return !s.fenced }) > 1 {
+			w.seen["a small group does without two stores after an election"]++
 		}
 		if w.real != l.group {
 			w.real, w.images = l.group, nil

@@ -140,7 +140,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
-	return n.Serve(serving, web.Mount(n), link.review,
+	return n.Serve(serving, web.Mount(n), link.review, tail.Accompany,
 		func(ctx context.Context) error {
 			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers.votes, peers.entries, forward.transport)
 			return nil
