@@ -30,9 +30,10 @@ type OfferRequest struct {
 	TimeS         float64                `protobuf:"fixed64,3,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"` // the longest that one pilot lives; 0 is no limit
 	Lendable      uint32                 `protobuf:"varint,4,opt,name=lendable,proto3" json:"lendable,omitempty"`         // how many pilots it could have beyond those connected; the planner counts them as slots
 	CycleS        float64                `protobuf:"fixed64,5,opt,name=cycle_s,json=cycleS,proto3" json:"cycle_s,omitempty"`
-	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`            // why the site is failing, for `tess grid`
-	IdleS         float64                `protobuf:"fixed64,7,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"` // how long a pilot may have cores to spare before it is emptied and dismissed; 0 is for ever
-	Holding       *Holding               `protobuf:"bytes,8,opt,name=holding,proto3" json:"holding,omitempty"`            // unset before release 0.7
+	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`              // why the site is failing, for `tess grid`
+	IdleS         float64                `protobuf:"fixed64,7,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"`   // how long a pilot may have cores to spare before it is emptied and dismissed; 0 is for ever
+	Holding       *Holding               `protobuf:"bytes,8,opt,name=holding,proto3" json:"holding,omitempty"`              // unset before release 0.7
+	DryRun        bool                   `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"` // it is answered and then forgotten, and any offer of the factory itself stands
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +122,13 @@ func (x *OfferRequest) GetHolding() *Holding {
 		return x.Holding
 	}
 	return nil
+}
+
+func (x *OfferRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
 }
 
 // Holding is what a factory takes of a budget that it shares with others.
@@ -314,7 +322,7 @@ var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\xfd\x01\n" +
+	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\x96\x02\n" +
 	"\fOfferRequest\x12\x18\n" +
 	"\afactory\x18\x01 \x01(\tR\afactory\x12*\n" +
 	"\amachine\x18\x02 \x01(\v2\x10.tess.v1.MachineR\amachine\x12\x15\n" +
@@ -323,7 +331,8 @@ const file_api_factory_proto_rawDesc = "" +
 	"\acycle_s\x18\x05 \x01(\x01R\x06cycleS\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x15\n" +
 	"\x06idle_s\x18\a \x01(\x01R\x05idleS\x12*\n" +
-	"\aholding\x18\b \x01(\v2\x10.tess.v1.HoldingR\aholding\"\x8f\x01\n" +
+	"\aholding\x18\b \x01(\v2\x10.tess.v1.HoldingR\aholding\x12\x17\n" +
+	"\adry_run\x18\t \x01(\bR\x06dryRun\"\x8f\x01\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\rR\x05cores\x12\x19\n" +
 	"\bper_hour\x18\x02 \x01(\x01R\aperHour\x12\x16\n" +

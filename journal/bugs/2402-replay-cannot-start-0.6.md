@@ -1,11 +1,13 @@
-# A replay cannot start a build of release 0.6
+# A replay could not start a build of release 0.6
 
-**Open.** The record does not say who found it.
+**Found by** somebody whom the record does not name.
 
-**How it shows.** `tessbench replay --tess` fails with such a build.
+**How it showed.** `tessbench replay --tess` failed with such a build, and did not say why.
 
 **Cause.** The replay founds its grid with its own code, in a format that release 0.6 refuses.
 
-**Fix.** None was built. The replay would have to found the grid and issue every token through the other build's commands, which is code only for an old program.
+**Fix.** It asks the build for its version, and refuses one from before 0.7 with the cause. To run one, it would have to found the grid and issue every token through that build's commands, which is code only for an old program.
 
-**Test.** `queue.TestRelease06CanOpenAGridThatAReplayHasFounded`, expected to fail.
+**Test.** `replay.TestABuildFromBeforeRelease07IsRefusedWithTheCause`. It replaces an expected failure which asked that release 0.6 could open such a grid.
+
+**Cost.** Release 0.6 is measured only by its own `tessbench`.

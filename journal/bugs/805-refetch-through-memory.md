@@ -22,3 +22,4 @@ a second `tess cat` would hang for as long as the jobs run, and for ever if a jo
 
 **Still open.** With no leader, it remains when a relay of the region cannot tell what it has handed out. The cache then cannot know which blocks are bound: a relay that is down may have handed out any.
 It must risk a bound job's blocks (1468), stop running jobs until a leader returns, or fetch again. It fetches again.
+Evicting all the same was tried. The file then crossed 1.08 times, and `TestACutOffCacheEvictsNothingIfARelayCannotTell` failed, since 0.5 MB went that a bound job may have needed. P4 forbids that, and allows the refetch.

@@ -5,6 +5,7 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -12,7 +13,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"example.org/tess/internal/bench/flow"
@@ -67,13 +70,24 @@ func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *m
 	return m, err
 }
 
-func (o Options) program(self string) ([]string, error) {
+func (o Options) program(ctx context.Context, self string) ([]string, error) {
 	if o.Tess == "" {
 		return []string{self, AsTess}, nil
 	}
 	path, err := filepath.Abs(o.Tess)
-	return []string{path}, err
+	if err != nil {
+		return nil, err
+	}
+	version, err := exec.CommandContext(ctx, path, "version").Output()
+	if err != nil {
+		return nil, fmt.Errorf("run %s version: %w", path, err)
+	} else if before07.Match(version) {
+		return nil, fmt.Errorf("%s is %s, which cannot open the grid that a replay founds: use that release's own tessbench", path, bytes.TrimSpace(version))
+	}
+	return []string{path}, nil
 }
+
+var before07 = regexp.MustCompile(`^tess 0\.[0-6]\.`)
 
 // Run replays the whole scenario here. It leaves the history, the results and the processes' logs in o.Out.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
@@ -132,7 +146,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 // setUpAlone starts the grid behind the proxy and warms its caches.
 func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.Users, error) {
 	self, socket := m.work.path("bin", "tessbench"), "@"+filepath.Base(string(m.work))
-	program, err := o.program(self)
+	program, err := o.program(ctx, self)
 	if err := errors.Join(err, localgrid.Install("/proc/self/exe", self)); err != nil {
 		return nil, err
 	}

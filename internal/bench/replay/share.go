@@ -67,7 +67,7 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 	if err != nil {
 		return err
 	}
-	program, err := o.program(self)
+	program, err := o.program(ctx, self)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ type factory struct {
 	until    float64
 	problem  string
 	machine  schedule.Machine
+	supply   int              // how many of those the scheduler counts on
 	steady   bool             // it offers machines that are never reclaimed
 	patience float64          // how long its pilots may have cores to spare
 	left     map[string]int64 // its pilots that have been forgotten since, and what each had sent
@@ -59,6 +60,9 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 	return ask(ctx, s, func(r *reconciler) *api.OfferResponse {
 		at := r.sites.get(site.GetName())
 		key := at.loan(req.GetFactory())
+		if req.GetDryRun() {
+			defer r.sites.putBack(at, req.GetFactory(), at.factories[req.GetFactory()], at.silent[req.GetFactory()])
+		}
 		resp := r.sites.pilotStates(at, req.GetFactory())
 		resp.Matchmakers = api.Addresses(r.dir.Servers(api.Role_ROLE_MATCHMAKER, ""))
 		f := &factory{left: map[string]int64{}, until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
@@ -82,11 +86,14 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 			req.Lendable = 0
 		}
 		f.steady = !m.Reclaimable && req.GetLendable() > 0
-		r.sites.sched.SetSupply(key, m, int(req.GetLendable()))
+		f.supply = int(req.GetLendable())
+		r.sites.sched.SetSupply(key, m, f.supply)
 		m.Place = retry.Place(at.name, "", "")
 		if !r.health.Stores.Full && !at.draining {
 			resp.Wanted = uint32(r.sites.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown), f.likely(at.name, m)...))
-			r.repack(site.GetRegion())
+			if !req.GetDryRun() {
+				r.repack(site.GetRegion())
+			}
 		}
 		h := req.GetHolding()
 		f.holding, f.bid = h, schedule.Bid{Region: m.Region, Site: at.name, Cores: m.Cores, PerHour: h.GetPilotHour(), Coming: int(h.GetComing())}
@@ -95,10 +102,25 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 			shared.grant(f, req.GetCycleS())
 			resp.MayStart = new(uint32(f.granted))
 			// The plan must not count one budget in every region. One pilot keeps in view the jobs that fit only this factory's.
-			r.sites.sched.SetSupply(key, m, min(int(req.GetLendable()), max(f.bid.Coming+f.granted, 1)))
+			f.supply = min(f.supply, max(f.bid.Coming+f.granted, 1))
+			r.sites.sched.SetSupply(key, m, f.supply)
 		}
 		return resp
 	})
+}
+
+// putBack undoes an offer, given what the site had under that name before. Either may be nil.
+func (ss *sites) putBack(s *site, name string, heard, silent *factory) {
+	if heard != nil {
+		s.factories[name] = heard
+		ss.sched.SetSupply(s.loan(name), heard.machine, heard.supply)
+	} else {
+		delete(s.factories, name)
+		ss.sched.SetSupply(s.loan(name), schedule.Machine{}, 0)
+	}
+	if silent != nil {
+		s.silent[name] = silent
+	}
 }
 
 func priced(h *api.Holding) bool {

@@ -35,6 +35,7 @@ type Factory struct {
 	backend backend.Backend
 	demand  api.DemandClient
 	release release
+	dryRun  bool
 
 	saved       []byte // the ledger as it is on disk
 	listFailure string // why the last two or more lists failed
@@ -202,8 +203,9 @@ func (f *Factory) retire(ctx context.Context) error {
 }
 
 // DryRun writes what one cycle would submit. It starts and stops nothing, and
-// leaves the ledger alone; the offer that it makes lapses in three cycles.
+// leaves the ledger alone, and the leader forgets its offer.
 func (f *Factory) DryRun(ctx context.Context, w io.Writer) (err error) {
+	f.dryRun = true
 	if f.ledger, err = loadLedger(f.cfg.Dir); err != nil {
 		return err
 	}
