@@ -97,9 +97,13 @@ func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt, la
 }
 
 // TaskLogs calls each, in job order, with the stored logs of every job that has some.
-// The attempt's number is as for [Job.Logged].
+// The attempt's number is as for [Job.Logged]. If a committed job has been removed, it then returns an error that wraps [ErrIncomplete].
 func (c *Client) TaskLogs(ctx context.Context, task uint64, attempt int, each func(Job, Logs) error) error {
-	return inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
+	removed := 0
+	err := inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
+		if job.GetRemoved() && job.GetState() == Committed && !job.GetIntermediate() {
+			return func() error { removed++; return nil }, nil
+		}
 		chosen, _ := job.Logged(attempt)
 		if chosen.GetStored() == nil {
 			return nil, nil
@@ -107,4 +111,8 @@ func (c *Client) TaskLogs(ctx context.Context, task uint64, attempt int, each fu
 		logs, err := c.Logs(ctx, job, chosen)
 		return func() error { return each(job, logs) }, err
 	})
+	if err == nil && removed > 0 {
+		err = fmt.Errorf("task %d is %w: the logs of %d of its jobs have been removed", task, ErrIncomplete, removed)
+	}
+	return err
 }

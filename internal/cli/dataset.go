@@ -81,6 +81,10 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 				return usageError{err}
 			}
 			dataset, err = c.AddProduction(cmd.Context(), args[0], production)
+			if err == nil { // it is added, whether or not this is answered
+				shown, _ := c.Datasets.ShowDataset(cmd.Context(), &api.ShowDatasetRequest{Name: client.Versioned(dataset)})
+				defer warn(cmd, shown.GetWarnings())
+			}
 			if err == nil && *extend && !*asJSON && len(dataset.GetSamples()) == 1 {
 				note(cmd, "The old and new files are one sample, so a merge adds them up.")
 			}

@@ -29,3 +29,17 @@ func TestARemovalThatARetryMadeGoodSpoilsNoDataset(t *testing.T) {
 		t.Error("a dataset that has lost its file is not said to")
 	}
 }
+
+func TestWhatATaskLacksIsToldWithItsLogsAndItsDataset(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	task := g.Run("submit", "--count", "3", "--max-jobs", "2", "--wait", "--", "sh", "-c", "echo sum {job} | tee out")
+	if _, said, code := g.Try("dataset", "add", "d", "--from-task", task); code != 0 || !strings.Contains(said, "incomplete results") {
+		t.Errorf("a dataset of a trial's outputs was added with exit %d and %q", code, said)
+	}
+	g.Run("logs", task)
+	g.Run("rm", "--force", task+".0")
+	if out, said, code := g.Try("logs", task); code != 1 || !strings.Contains(said, "have been removed") || !strings.Contains(out, "sum 1") {
+		t.Errorf("without job 0, logs exited %d with %q and %q", code, out, said)
+	}
+}
