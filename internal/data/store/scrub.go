@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/platform/dial"
 )
 
 const (
@@ -39,6 +40,10 @@ func (s *server) scrub(ctx context.Context) error {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	if text, err := os.ReadFile(bookmark); err == nil {
 		_ = json.Unmarshal(text, &after)
+	}
+	// After a crash the index may list deleted objects, whose bytes are gone.
+	for tries := 1; !s.caughtUp.Load() && ctx.Err() == nil; tries++ {
+		_ = dial.Pause(ctx, tries, time.Second) // the loop checks ctx
 	}
 	for ctx.Err() == nil {
 		objects, err := s.disk.List(after, surveyBatch)
