@@ -38,15 +38,18 @@ func CheckMounted(path string) error {
 		if strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) || slices.Contains(strings.Split(fields[3], ","), "noauto") {
 			continue
 		}
-		if point := followBeside(path, strings.ReplaceAll(fields[1], `\040`, " ")); contains(point, path) && len(point) > len(on.Point) && point != "/" {
+		if point := followBeside(path, strings.ReplaceAll(fields[1], `\040`, " "), mostLinks); contains(point, path) && len(point) > len(on.Point) && point != "/" {
 			return fmt.Errorf("%s %w: mount it, or if there is to be no disk there, take it out of %s", point, ErrUnmounted, table)
 		}
 	}
 	return nil
 }
 
+// mostLinks ends a loop of links.
+const mostLinks = 8
+
 // followBeside follows those links in a mount point that lie in folders above a path. It touches no other mount, which might hang.
-func followBeside(path, point string) string {
+func followBeside(path, point string, links int) string {
 	at := "/"
 	for name := range strings.SplitSeq(point, "/") {
 		above := at
@@ -56,10 +59,11 @@ func followBeside(path, point string) string {
 		if mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(at)); err != nil || len(mounts) > 0 {
 			continue
 		}
-		if target, err := os.Readlink(at); filepath.IsAbs(target) {
-			at = filepath.Clean(target)
-		} else if err == nil {
-			at = filepath.Join(above, target)
+		if target, err := os.Readlink(at); err == nil && links > 0 {
+			if !filepath.IsAbs(target) {
+				target = above + "/" + target
+			}
+			at = followBeside(path, target, links-1)
 		}
 	}
 	return at
