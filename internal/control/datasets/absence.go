@@ -38,9 +38,6 @@ type lead struct {
 
 // checkKnownFolders refuses a listing that lacks a folder in which the catalogue has files.
 func (ls *lister) checkKnownFolders(ctx context.Context, origins []*api.Node, l originListing, in scope) error {
-	if staying := slices.DeleteFunc(slices.Clone(origins), (*api.Node).GetDraining); len(staying) > 0 {
-		origins = staying
-	}
 	leads, err := ls.findLeads(ctx, origins, l, in)
 	if len(leads) == 0 || err != nil {
 		return err
@@ -63,7 +60,7 @@ func (ls *lister) checkKnownFolders(ctx context.Context, origins []*api.Node, l 
 		origin := origins[i].GetName()
 		for _, name := range slices.Sorted(maps.Keys(answer.missing)) {
 			f := leads[copyAt{origin, path.Dir(name)}]
-			if f.path != name || !f.seen && somewhere[name] {
+			if f.path != name || (!f.seen || origins[i].GetDraining() && anyStays(origins)) && somewhere[name] {
 				continue
 			}
 			if folder := answer.noFolder[name]; folder != "" {
@@ -76,7 +73,12 @@ func (ls *lister) checkKnownFolders(ctx context.Context, origins []*api.Node, l 
 	return nil
 }
 
+func anyStays(origins []*api.Node) bool {
+	return slices.ContainsFunc(origins, func(n *api.Node) bool { return !n.GetDraining() })
+}
+
 // findLeads returns one for each origin and folder, a wanted one if there is any. A file that none of these origins has been seen with may be at any.
+// While some origin stays, one that drains is missed only for what it has had and no other lists.
 func (ls *lister) findLeads(ctx context.Context, origins []*api.Node, l originListing, in scope) (map[copyAt]lead, error) {
 	listed := sync.OnceValue(func() map[string][]string { // most folders are new to the catalogue
 		at := make(map[string][]string, len(l.files))
@@ -86,15 +88,16 @@ func (ls *lister) findLeads(ctx context.Context, origins []*api.Node, l originLi
 		return at
 	})
 	leads := map[copyAt]lead{}
+	leaves := func(n *api.Node) bool { return n.GetDraining() && anyStays(origins) }
 	consider := func(name string, known catalog.Copies) error {
 		listedAt := listed()
-		placed := slices.ContainsFunc(origins, func(n *api.Node) bool { return slices.Contains(known.Seen, n.GetName()) })
+		placed := slices.ContainsFunc(origins, func(n *api.Node) bool { return !leaves(n) && slices.Contains(known.Seen, n.GetName()) })
 		for _, n := range origins {
 			origin, folder := n.GetName(), path.Dir(name)
 			seen := slices.Contains(known.Seen, origin)
 			anywhere := !placed && len(known.Gone)+len(listedAt[name]) == 0
 			earlier, led := leads[copyAt{origin, folder}]
-			if !seen && !anywhere || slices.Contains(listedAt[name], origin) || earlier.wanted && earlier.seen {
+			if !seen && !anywhere || slices.Contains(listedAt[name], origin) || earlier.wanted && earlier.seen || leaves(n) && (!seen || len(listedAt[name]) > 0) {
 				continue
 			}
 			if wanted := in.wanted(name); wanted || !led && !ls.skipEmpty && in.mayHold(folder) {
