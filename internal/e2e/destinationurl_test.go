@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/node"
 )
 
 func TestOnlyCopiesAreNotLeftBehindByANewURL(t *testing.T) {
@@ -267,4 +268,41 @@ func TestATaskThatEndsWhileAMoveIsCheckedGoesToTheNewURL(t *testing.T) {
 	must(0, g.moveTo(t.Context(), server.URL))
 	g.Run("wait", "2")
 	must(os.Stat(next + "/late/0/o"))
+}
+
+// Bug 4825.
+func TestOnlyCopiesThatAServerDoesNotShowAreNotTakenForDeleted(t *testing.T) {
+	t.Parallel()
+	g, old, next := startDepot(t, 0), t.TempDir(), t.TempDir()
+	server := httptest.NewServer(&webdav.Handler{FileSystem: webdav.Dir(old), LockSystem: webdav.NewMemLS()})
+	defer server.Close()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Url, l.Destinations[0].Durable = server.URL, true })
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim")
+	g.submit("echo >o", "--wait", "--deliver", "disk:group/plain")
+	left := g.submit("echo >o", "--wait", "--deliver", "disk:group/left", "--drop-copies")
+	must(0, errors.Join(os.RemoveAll(old+"/group"), os.CopyFS(next, os.DirFS(old))))
+	if g.moveTo(t.Context(), next) == nil {
+		t.Fatal("it has moved")
+	}
+	g.Run("rm", left)
+	must(0, g.moveTo(t.Context(), next))
+}
+
+// Bug 4848. The destination's path leads through each store's working folder, so it is another disk for one of them.
+func TestTheOneStoreThatSeesOnlyCopiesIsNotDrained(t *testing.T) {
+	t.Parallel()
+	g, machine := startDepot(t, 2), t.TempDir()
+	g.Write(machine, "results/"+api.TopMark, nil)
+	store := g.Command(t.Context(), "store", "--dir", t.TempDir(), "--join", g.Run("admin", "token", "issue", "store", "far"), "--listen", must(node.FreeAddresses(1))[0])
+	store.Dir, store.Stderr = machine, t.Output()
+	must(0, store.Start())
+	t.Cleanup(func() { _, _ = store.Process.Kill(), store.Wait() })
+	g.amend(func(l *api.Layout) {
+		l.Destinations[0] = &api.Destination{Name: "disk", Url: "/proc/self/cwd/results", Durable: true, Stores: []string{"far"}}
+	})
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim", "--drop-copies")
+	g.amend(func(l *api.Layout) { l.Destinations[0].Stores = nil })
+	g.says(1, "no store but far", "admin", "node", "drain", "far")
+	must(0, os.Symlink(machine+"/results", g.Dir+"/results"))
+	g.Run("admin", "node", "drain", "far")
 }

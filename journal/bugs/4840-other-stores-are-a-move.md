@@ -6,7 +6,7 @@
 
 **Cause.** Only a new `url` counted as a move, but a path is another disk on another machine.
 
-**Fix.** Taking a store out of a folder's `stores` is checked as a move, for sole copies and open deliveries. Removing a store from the grid still asks only that another is listed, so that a dead store can be removed while the destination is away.
+**Fix.** Taking a store out of a folder's `stores` is checked as a move, for sole copies and open deliveries.
 
 **Test.** `TestOnlyCopiesAreNotLeftWithStoresThatLackThem`.
 

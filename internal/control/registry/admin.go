@@ -109,6 +109,11 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 	} else if target == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no server named %q", req.Name))
 	}
+	if target.Role == api.Role_ROLE_STORE && req.State != api.SetNodeStateRequest_STATE_ACTIVE && s.MayLeaveDestinations != nil {
+		if err := s.MayLeaveDestinations(ctx, req.Name); err != nil {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+	}
 	if removing && target.Role == api.Role_ROLE_STORE && s.MayRemoveStore != nil && staying(state.Directory, target) >= 2 { // with fewer it is refused below
 		if err := s.MayRemoveStore(ctx, req.Name); err != nil {
 			return nil, err

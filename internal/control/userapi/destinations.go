@@ -18,3 +18,8 @@ func (svc *Service) HoldDeliveries(ctx context.Context) (held context.Context, r
 	}
 	return held, release, err
 }
+
+// MayLeaveDestinations is that of registry.Service.
+func (svc *Service) MayLeaveDestinations(ctx context.Context, store string) error {
+	return svc.delivery.CheckLeaver(ctx, store)
+}

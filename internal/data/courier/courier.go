@@ -251,8 +251,9 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 var errDeleted = errors.New("as if it had been removed or its disk were not mounted")
 
 func (t *trip) whyUnseen() error {
-	if top := t.order.GetDestination().GetUrl(); path.IsAbs(top) && t.checkMounts(top) != nil || t.folder.IsSpread() {
-		return errors.New("as if its disk were not mounted or its server were away")
+	// A WebDAV server does not show its mounts.
+	if top := t.order.GetDestination().GetUrl(); path.IsAbs(top) && t.checkMounts(top) != nil || strings.HasPrefix(top, "http") {
+		return errors.New("as if it had been removed, its disk were not mounted or its server were away")
 	}
 	return errDeleted
 }

@@ -1,0 +1,47 @@
+package delivery
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/data/placement"
+)
+
+// CheckLeaver refuses to do without a store that sees sole copies at a destination's path, where those that stay have another disk.
+// It needs that store's word, so neither a lost store nor a destination that is away holds a removal up.
+func (svc *Service) CheckLeaver(ctx context.Context, leaver string) error {
+	ctx, cancel := context.WithTimeout(ctx, oldPatience)
+	defer cancel()
+	d, m := svc.Front.Directory(), move{Service: svc}
+	for _, to := range d.GetLayout().GetDestinations() {
+		own, others := proto.CloneOf(to), proto.CloneOf(to)
+		own.Stores, others.Stores = []string{leaver}, nil
+		for _, n := range reaching(to, placement.Staying(d.Servers(api.Role_ROLE_STORE, ""))) {
+			others.Stores = append(others.Stores, n.GetName())
+		}
+		others.Stores = slices.DeleteFunc(others.Stores, func(name string) bool { return name == leaver })
+		if !path.IsAbs(to.GetUrl()) || !to.ReachedBy(leaver) || len(others.GetStores()) == 0 { // the registry refuses the last
+			continue
+		}
+		sole, _, err := svc.foldersAt(to.GetName())
+		if err != nil {
+			return err
+		}
+		if err := each(ctx, sole, func(ctx context.Context, d *queue.Delivery) error {
+			if unseen := m.try(ctx, d, &api.DeliveryOrder{Destination: others}); unseen != nil && m.try(ctx, d, &api.DeliveryOrder{Destination: own}) == nil {
+				return fmt.Errorf("%s has the only copy of the outputs of task %d, and no store but %s has shown that it sees it (%w): "+
+					"first mount or copy all there for a store that stays, hidden files too, or remove such tasks", d.To(), d.GetTask(), leaver, unseen)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,13 @@
+# A store could be drained though the others had another disk at its destination
+
+**Found by** a model developer, by reading, as a way round the fix of [4840](4840-other-stores-are-a-move.md).
+
+**How it showed.** A second store was added to a folder's `stores`, and the first, which alone saw the sole copies, was then drained.
+
+**Cause.** A drain asked only that some store which stays is listed.
+
+**Fix.** A drain or a removal is refused if that store sees the mark of a folder of sole copies, and those that stay do not. So a lost store, or a destination that is away for all, holds nothing up. It looks for 8 s, newest folders first, and does not compare their files.
+
+**Test.** `TestTheOneStoreThatSeesOnlyCopiesIsNotDrained`.
+
+**Cost.** Up to 8 s for each drain or removal of a store.
