@@ -58,19 +58,31 @@ func (r *run) noteImpatience() {
 }
 
 // readAgain follows a response that was taken. It makes up for one that was left if it repeats that, or resumes it and goes to the input's end.
+// One that is made up for does the same for those that it has resumed.
 func (i *impatience) readAgain(taken *response) {
-	covers := func(left *response, _ bool) bool {
+	covers := func(left *response) bool {
 		a := taken.asked
 		return taken.bytes > 0 && a.input == left.asked.input && (a == left.asked || a.ranges == "" || strings.HasSuffix(a.ranges, "-") && left.resumedBy(a))
 	}
-	if maps.DeleteFunc(i.cut, covers); i.last != nil && covers(i.last, true) {
-		i.last = nil
+	var covered []*response
+	for left := range i.cut {
+		if covers(left) {
+			delete(i.cut, left)
+			covered = append(covered, left)
+		}
+	}
+	if i.last != nil && covers(i.last) {
+		covered, i.last = append(covered, i.last), nil
+	}
+	for _, left := range covered {
+		i.readAgain(left)
 	}
 }
 
-// resumedBy reports whether a request starts where this response's reader may have stopped, or before. If all was sent, that could be anywhere,
-// so only the response's start counts.
+// resumedBy reports whether a request starts where this response's reader may have stopped, or before. That is somewhere in what was sent.
+// One for no more than the input's last few bytes is taken to be for a trailer.
 func (r *response) resumedBy(a asked) bool {
+	const trailer = 4096
 	size := a.input.GetFile().GetSize()
 	had, _ := parseRanges(cmp.Or(r.asked.ranges, "bytes=0-"), size)
 	next, _ := parseRanges(a.ranges, size)
@@ -78,8 +90,8 @@ func (r *response) resumedBy(a asked) bool {
 		return false
 	}
 	reached := slices.MinFunc(had, func(a, b span) int { return cmp.Compare(a.start, b.start) }).start
-	if len(had) == 1 && r.bytes < had[0].length() {
-		reached += r.bytes
+	if len(had) == 1 {
+		reached = max(reached, min(reached+r.bytes, size-trailer))
 	}
 	return next[len(next)-1].start <= reached
 }
