@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -121,5 +122,34 @@ print(libc.syscall(%d, 1, ctypes.byref(context)) and "none" or libc.syscall(%d, 
 		unix.SYS_IO_SETUP, unix.SYS_IO_GETEVENTS))
 	if out != "0" && out != "none" {
 		t.Error(out)
+	}
+}
+
+// The tracer and the program are stopped for longer than the timeout, and the sender, which was stopped too, goes on just afterwards.
+func TestAReceiversTimeoutDoesNotPassWhileItsJobIsSuspended(t *testing.T) {
+	need(t, "python3")
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	out, _ := disturbed(t, c, Command{Env: []string{"PATH=/usr/bin"}, Args: []string{"python3", "-c", `
+import os, socket, struct, threading, time
+ours, theirs = socket.socketpair(); ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 5, 0))
+def send():
+    time.sleep(0.1); os.write(2, b"cue")
+    while not os.path.exists("go"): time.sleep(0.01)
+    time.sleep(0.1); theirs.send(b"x")
+threading.Thread(target=send).start()
+os.write(1, ours.recv(1))`}}, func(pids []int) {
+		for _, signal := range []unix.Signal{unix.SIGSTOP, unix.SIGCONT} {
+			for _, pid := range append([]int{c.supervisor.Pid}, pids...) {
+				_ = unix.Kill(pid, signal)
+				time.Sleep(20 * time.Millisecond)
+			}
+			if signal == unix.SIGSTOP {
+				time.Sleep(5 * time.Second)
+			}
+		}
+	})
+	if out != "x" {
+		t.Errorf("it received %q", out)
 	}
 }

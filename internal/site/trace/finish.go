@@ -24,8 +24,11 @@ type finishing struct {
 	next      [6]uint64 // the arguments of the call that goes on
 	entered   bool      // the thread is in that call
 
-	deadline time.Time // if that call is a poll: see outwait
-	number   uint64    // of the first, likewise
+	// The rest is set if that call is a poll: see outwait.
+	number   uint64 // of the first call
+	limit    time.Duration
+	since    time.Time
+	lastLook bool // it was made after the time had run out
 }
 
 // A finisher says how a kind of call goes on.
@@ -82,7 +85,7 @@ func (how finisher) or(otherwise func(*tracer, *thread, int64)) func(*tracer, *t
 // finish follows each part of a call that is being finished.
 func (*tracer) finish(th *thread, result int64) {
 	f := th.finishing
-	if !f.deadline.IsZero() {
+	if f.limit > 0 {
 		th.polled(result)
 		return
 	}

@@ -47,21 +47,35 @@ func (th *thread) outwait() bool {
 	if err != nil || limit.Nano() <= 0 || !f.registers.save(th) {
 		return false
 	}
-	f.deadline, th.finishing = th.entered.Add(time.Duration(limit.Nano())), f
+	f.limit, f.since, th.finishing = time.Duration(limit.Nano()), th.entered, f
 	th.polled(-int64(unix.EINTR))
 	return true
+}
+
+// overdue is how late an interruption must be seen to show that the job was frozen, of which no signal tells.
+const overdue = 100 * time.Millisecond
+
+// suspended starts a polling thread's time anew. Its sender may have been stopped too, and without a tracer its call would not have timed out.
+func (th *thread) suspended() {
+	if th.finishing != nil {
+		th.finishing.since = time.Now()
+	}
 }
 
 // polled follows each of those polls.
 func (th *thread) polled(result int64) {
 	f := th.finishing
-	interrupted, left := isRestart(result) || result == -int64(unix.EINTR), time.Until(f.deadline)
-	if result == 0 || interrupted && left <= 0 {
+	interrupted := isRestart(result) || result == -int64(unix.EINTR)
+	if interrupted && time.Since(f.since)-f.limit > overdue {
+		th.suspended()
+	}
+	left := max(f.limit-time.Since(f.since), 0)
+	if left == 0 && (result == 0 || interrupted && f.lastLook) {
 		f.done = failure(unix.EAGAIN)
 		th.endFinishing()
 		return
 	}
-	if interrupted {
+	if f.lastLook = left == 0; interrupted || result == 0 {
 		const timespec = 16
 		if at := push(th, uintptr(left/time.Second), uintptr(left%time.Second), uintptr(uint32(f.first[0]))|unix.POLLIN<<32); at != 0 {
 			f.next = [6]uint64{at + timespec, 1, at, 0, 0, restMark}

@@ -428,6 +428,9 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 	if event := status >> 16; t.SendInterrupted != nil && signal != atResult && (event == 0 || event == unix.PTRACE_EVENT_STOP) && wasSending(th) {
 		t.SendInterrupted(id)
 	}
+	if status>>16 == unix.PTRACE_EVENT_STOP { // which every thread has when its process is stopped or continued
+		th.suspended()
+	}
 	switch event := int(status >> 16); {
 	case signal == atResult:
 		t.returned(th)
