@@ -19,7 +19,7 @@ A store that is down is removed only after the repair, which reads and verifies 
 **Remedy.** With `settings.copies: 3` the output survives both faults: see [surplus copies](../surplus-copies.md#a-third-copy-104). `store.TestThreeCopiesAreMadeAtOnceAndKept` shows it.
 
 **Second fix.** A store that finds a bad copy tells the others, since its disk is the likeliest to fail next. Each reads its copies of all that this store holds, and a large one fails the check until it has.
-A plain check also names the stores whose copies it has only counted. `store.TestDamageOnOneDiskHasTheOtherCopiesOfItsObjectsRead` shows both.
+A plain check also names the stores whose copies it has only counted. `store.TestDamageOnOneDiskHasTheOtherCopiesOfItsObjectsRead` shows both, and `matchmaker.TestACheckNamesTheStoresThatItHasNotRead` the warning.
 One bad bit now costs the other stores a reading of as much as that store holds, at full speed, and at most a tenth of their time if it goes on. That is not measured.
 
 **Still open** for a disk that fails with no sign, while the other copy has damage that nothing has read yet. Until it is read, a damaged copy looks like a sound one, and a check that read 100 TB would hold up each restart of an upgrade for days.

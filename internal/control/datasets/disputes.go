@@ -49,8 +49,7 @@ func (svc *Service) HasDisputes(r pebble.Reader) (has bool) {
 func (svc *Service) CheckUndisputed(r pebble.Reader, all []*api.Reads) error {
 	var refusal error
 	err := svc.eachDispute(r, func(d *catalog.Dispute) bool {
-		origin := svc.Front.Directory().Node(d.GetOrigin())
-		if i := slices.IndexFunc(all, func(r *api.Reads) bool { return r.Has(d.GetFile()) }); i >= 0 && origin != nil && !origin.GetDraining() {
+		if i := slices.IndexFunc(all, func(r *api.Reads) bool { return r.Has(d.GetFile()) }); i >= 0 && svc.Front.Directory().Node(d.GetOrigin()) != nil {
 			refusal = record.Refuse(record.ErrTooEarly, "task %d read %q, the origin %s has other bytes for it, and nothing says which are right: "+
 				"have an admin mend that copy, or add the file again and rerun; --allow-equal-inputs skips this check too", all[i].GetTask(), d.GetPath(), d.GetOrigin())
 		}

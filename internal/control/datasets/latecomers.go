@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
 )
 
 // An origin that was down when a file with no checksum was added, or that joined later, had no say in its hash. This file compares its copy after all.
@@ -29,12 +30,8 @@ func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api
 
 // unlikeCopy describes a file whose bytes a drain would lose, though an origin that stays lists one of its size.
 func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of string, files []*api.File) (problem string) {
-	unheard := map[*api.File][]*api.Node{}
-	if _, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
-		past, err := catalog.PastOf(r, f)
-		unheard[f] = slices.DeleteFunc(slices.Clone(search.drained), func(n *api.Node) bool { return len(f.GetHash()) == 0 || !slices.Contains(past.Draining, n.GetName()) })
-		return false, err
-	}); err != nil {
+	unheard, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (map[*api.File][]*api.Node, error) { return svc.unheardLeavers(r, search, files) })
+	if err != nil {
 		return err.Error()
 	}
 	comparing, ctx := errgroup.WithContext(ctx)
@@ -45,7 +42,7 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 		}
 		comparing.Go(func() error {
 			if !svc.agreeWithHash(ctx, unheard[f], f) {
-				return fmt.Errorf("%q of %s was first read during the drain, and %s has not shown the same bytes for it: "+
+				return fmt.Errorf("%q of %s was first read without %s, which has not shown the same bytes for it: "+
 					"mend or remove that copy, or if it is the right one, copy it again, add the file again and rerun what has read it", f.GetPath(), of, search.leaving)
 			} else if !svc.outlastsDrain(ctx, search, f) {
 				return fmt.Errorf("no origin but %s has shown the same bytes for %q of %s: copy it again", search.leaving, f.GetPath(), of)
@@ -58,6 +55,26 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 		return err.Error()
 	}
 	return ""
+}
+
+// unheardLeavers returns, for files that have been read, the draining origins that may have had no say in that, or are known to differ.
+func (svc *Service) unheardLeavers(r pebble.Reader, search *strandedSearch, files []*api.File) (map[*api.File][]*api.Node, error) {
+	unheard, disputed := map[*api.File][]*api.Node{}, map[auditedCopy]bool{}
+	if err := svc.eachDispute(r, func(d *catalog.Dispute) bool { disputed[auditedCopy{d.GetFile(), d.GetOrigin()}] = true; return true }); err != nil {
+		return nil, err
+	}
+	for _, f := range files {
+		past, err := catalog.PastOf(r, f)
+		if err != nil {
+			return nil, err
+		}
+		for _, n := range search.drained {
+			if len(f.GetHash()) > 0 && (slices.Contains(past.Draining, n.GetName()) || disputed[auditedCopy{f.GetId(), n.GetName()}]) {
+				unheard[f] = append(unheard[f], n)
+			}
+		}
+	}
+	return unheard, nil
 }
 
 // agreeWithHash reports whether each of some origins shows that it has a file's bytes, or no good copy.

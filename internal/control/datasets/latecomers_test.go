@@ -152,8 +152,8 @@ func TestADrainComparesAFileThatWasFirstReadWithoutItsOrigin(t *testing.T) {
 	g.Run("admin", "node", "drain", "b")
 	g.gives("goof", dataset, "f")
 	b.noBytes.Store(false)
-	g.awaitProblem("first read during the drain")
-	g.refuses("first read during the drain", "admin", "node", "remove", "b")
+	g.awaitProblem("first read without")
+	g.refuses("first read without", "admin", "node", "remove", "b")
 	g.check(os.Remove(b.dir + "/f"))
 	g.awaitProblem("")
 }
@@ -173,4 +173,21 @@ func TestADrainReadsACopyThatWasComparedLongAgo(t *testing.T) {
 	g.Write(mirror, "f", []byte("good"))
 	g.Run("admin", "node", "drain", "origin-0")
 	g.awaitProblem("")
+}
+
+// Bug 4849.
+func TestADrainSettlesNoDispute(t *testing.T) {
+	t.Parallel()
+	g, later := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	g.Write(g.Archive, "f", []byte("goof"))
+	g.Write(later, "f", []byte("good"))
+	task := g.skim(g.add("f"))
+	g.addOrigin("later", later)
+	g.Eventually("the result to be refused", func() bool { _, _, code := g.Try("get", task, t.TempDir()); return code == 1 })
+	g.Run("admin", "node", "drain", "later")
+	g.refuses("later has other bytes", "get", task, t.TempDir())
+	g.refuses("first read without", "admin", "node", "remove", "later")
+	g.check(os.Remove(later + "/f"))
+	g.Eventually("its removal", func() bool { _, _, code := g.Try("admin", "node", "remove", "later"); return code == 0 })
+	g.Run("get", task, t.TempDir())
 }

@@ -111,3 +111,15 @@ func TestAnAuditIsNotTrustedOverStoresThatItNeverSaw(t *testing.T) {
 		}
 	}
 }
+
+// The warning of bug 104.
+func TestACheckNamesTheStoresThatItHasNotRead(t *testing.T) {
+	p := soundPoll()
+	if warnings := p.unvouched(); len(warnings) > 0 {
+		t.Errorf("with every store read: %q", warnings)
+	}
+	p.answers["a"].Standing.OnlyProbed, p.answers["c"].Standing.OnlyProbed = true, true
+	if got := strings.Join(p.unvouched(), "\n"); !strings.Contains(got, "on a, c,") || !strings.Contains(got, "--deep") {
+		t.Errorf("with a and c only probed: %q", got)
+	}
+}
