@@ -111,12 +111,13 @@ in_memory, file = tree(), ROOT.TFile("out.root", "RECREATE")
 lost = ROOT.Table(), ROOT.Tables(), ROOT.std.list["short"](), ROOT.TF1("f", ROOT.square, 0, 1), tree()
 lost += ROOT.RDataFrame(1).Count(), ROOT.TFitResultPtr(ROOT.std.make_shared["TFitResult"]())
 whole = ROOT.Node(), in_memory, ROOT.TF1("g", "gaus"), ROOT.TFitResult(), ROOT.RooRealVar("x", "", 1), ROOT.TChain("n")
+whole += ROOT.TF1("s", "NSUM(gaus,expo)", 0, 1), ROOT.TH1D().GetFunction("none")
 for value in (*lost, ROOT.TRandomMixMax(1), *whole, ROOT.TFitResultPtr(3)):
-    try: print(type(pickle.loads(results.dumps({"in": [value]}))["in"][0]) is type(value))
+    try: print(type(got := pickle.loads(results.dumps({"in": [value]}))["in"][0]) is type(value) or not (got or value))
     except pickle.PicklingError as error: print("would not bring all" in str(error) and "refused")
 """
 
 
 @pytest.mark.skipif(not find_spec("ROOT"), reason="needs ROOT")
 def test_an_object_of_roots_comes_home_whole_or_is_refused(tmp_path):
-    assert python(tmp_path, RETURNS).split() == ["refused"] * 8 + ["True"] * 7
+    assert python(tmp_path, RETURNS).split() == ["refused"] * 8 + ["True"] * 9

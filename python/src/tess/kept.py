@@ -55,8 +55,10 @@ def damage_by_root(value: Any) -> str:
         return "ROOT.TFitResult(result.Get())" * bool(value.Get())  # or else it is only a status
     if "ROOT" not in sys.modules or not (kind := sys.modules["ROOT"].TClass.GetClass(name)):
         return ""
+    if kind.InheritsFrom("TObject") and not sys.modules["ROOT"].addressof(value):  # as from a Get that found nothing
+        return ""
     if kind.InheritsFrom("TF1"):  # its code is replaced with a table of values
-        return "its parameters" * (not value.GetFormula())
+        return "its parameters" * (not value.GetFormula() and not re.match(r"(NSUM|CONV)\(", value.GetTitle()))
     if kind.InheritsFrom("TTree") and not kind.InheritsFrom("TChain"):  # those of its baskets that are in a file
         return "its columns as arrays" * bool(value.GetDirectory() and value.GetCurrentFile() and value.GetZipBytes())
     return "its contents as Python's values" * _streams_in_part(name)
