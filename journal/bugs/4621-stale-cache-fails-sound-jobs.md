@@ -11,4 +11,4 @@ An epoch in each read was the other way. It needs upgraded pilots, gateways and 
 
 **Test.** `cache.TestAFileOnAnOriginThatTheCacheHasNotHeardOfIsNotCalledMissing`, and two more in that file. The tester's script passes by all three of its routes.
 
-**Cost.** A read of a missing file fails up to a second later. While its cache hears no leader, it waits as for an origin that is down. A cache of 0.7.0 still has the bug.
+**Cost.** A read of a missing file fails one or two round trips to the leader later ([4900](4900-missing-files-slow-staging.md)). While its cache hears no leader, it waits as for an origin that is down. A cache of 0.7.0 still has the bug.

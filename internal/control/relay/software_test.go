@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/stock"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node/nodetest"
 )
 
@@ -61,4 +62,11 @@ func TestAJobIsHandedOutOnlyOnceItsFilesAreInTheRegion(t *testing.T) {
 	r.ledger.Listed(listed)
 	r.addTickets(tickets)
 	expect("after new tickets came", 4)
+}
+
+func TestSmallSoftwareInALargePackIsAwaited(t *testing.T) {
+	pack := &api.Input{File: &api.File{Id: 2, Size: api.StockedSoftwareBytes + 1}}
+	binding, _ := proto.Marshal(&api.Binding{Software: &api.Shown{Tree: &api.Input{File: &api.File{Id: 1, Size: 1}, Packs: []*api.Input{pack}}}})
+	needed, _ := brought(&api.Ticket{Binding: binding, MachineDiskBytes: 1})
+	bugtest.Shows(t, len(needed) == 0, "4901: the leader stocks it anywhere, and the relay takes it to have run here", needed)
 }

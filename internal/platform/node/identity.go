@@ -290,14 +290,19 @@ func (n *Node) poll(ctx context.Context) error {
 		return n.join(ctx)
 	}
 	hold := StatusInterval(n.Directory())
-	number, wanted := n.polls.begin()
+	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
+	defer cancel()
+	call, cutShort := context.WithCancel(ctx)
+	defer cutShort()
+	number, wanted := n.polls.begin(cutShort)
 	if wanted {
 		hold = 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
-	defer cancel()
-	resp, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Watch(ctx,
+	resp, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Watch(call,
 		&api.WatchRequest{Epoch: n.Directory().Epoch, Status: api.Sendable(status), HoldS: hold.Seconds()})
+	if err != nil && call.Err() != nil && ctx.Err() == nil { // for the next call's sake
+		return nil
+	}
 	if err == nil && resp.Directory != nil {
 		err = n.takeDirectory(ctx, c, resp.Directory)
 	}
