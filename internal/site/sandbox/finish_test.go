@@ -153,3 +153,21 @@ os.write(1, ours.recv(1))`}}, func(pids []int) {
 		t.Errorf("it received %q", out)
 	}
 }
+
+func TestADebuggerDoesNotWaitForAReceiversTimeout(t *testing.T) {
+	need(t, "gdb")
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	began := time.Now()
+	out := saidByPython(t, c, `
+import ctypes, os, signal, socket, struct, threading, time
+ours, theirs = socket.socketpair(); ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 100, 0))
+receiver = threading.Thread(target=ours.recv, args=(1,)); receiver.start()
+time.sleep(0.1); signal.pthread_kill(receiver.ident, signal.SIGCHLD); time.sleep(0.1)
+ctypes.CDLL(None).prctl(0x59616d61, ctypes.c_ulong(-1)) # Yama's PR_SET_PTRACER
+signal.signal(signal.SIGABRT, lambda *_: os.system(f"gdb -nx -batch -readnever -p {os.getpid()} -ex bt -ex kill"))
+os.kill(os.getpid(), signal.SIGABRT)`)
+	if !strings.Contains(out, "\n#0 ") || time.Since(began) >= 100*time.Second {
+		t.Error(out)
+	}
+}

@@ -65,6 +65,7 @@ func (th *thread) suspended() {
 // polled follows each of those polls.
 func (th *thread) polled(result int64) {
 	f := th.finishing
+	f.entered = false
 	interrupted := isRestart(result) || result == -int64(unix.EINTR)
 	if interrupted && time.Since(f.since)-f.limit > overdue {
 		th.suspended()
