@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/replica/disk"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -211,6 +212,24 @@ func (p poisoned) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error)
 
 func TestAReplayNamesAnEntryThatPanicsAndGetsAllBeforeIt(t *testing.T) {
 	testPoison(t, true, func() error { panic("a slip") })
+}
+
+func TestAMemberWhoseFolderWasDeletedIsNotVerified(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	check(t, offline(Config{Dir: dir}, func(d *disk.Disk) error {
+		if _, err := d.Verify(t.Context()); err != nil {
+			return err
+		}
+		away := filepath.Join(t.TempDir(), "away")
+		if err := os.Rename(dir, away); err != nil {
+			return err
+		}
+		if _, err := d.Verify(t.Context()); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("without its folder it gives %v", err)
+		}
+		return os.Rename(away, dir)
+	}))
 }
 
 func TestAReplayDoesTheSameForAnEntryThatFails(t *testing.T) {

@@ -12,6 +12,9 @@ import (
 // Verify reads every table from its file, past Pebble's cache, and checks each block. Pebble itself reads a block
 // only when it is needed, which may be when the other copies are gone. Damage is a pebble.ErrCorruption.
 func (d *Disk) Verify(ctx context.Context) (size uint64, err error) {
+	if _, err := d.cfg.FS.Stat(d.cfg.Dir); err != nil { // a young database has no table by which to miss it, and writes on to its open log
+		return 0, err
+	}
 	names, size, err := d.tables()
 	if err != nil {
 		return 0, err
