@@ -92,6 +92,10 @@ func (h *hasher) work(ctx, round context.Context) error {
 	if err != nil {
 		return err
 	}
+	for origin := range h.missedRead.Range { // its drain may have begun and ended between two rounds
+		h.missedRead.Delete(origin)
+		delete(h.serving, origin.(string))
+	}
 	h.keepOnly(datasets, h.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""))
 	for _, d := range datasets {
 		for s, goOn := h.sweeps[d.GetId()], true; goOn && h.position(s) < d.GetDataset().GetFiles(); {
@@ -189,7 +193,7 @@ func (h *hasher) page(d *catalog.Header, index, end uint64) (files []unhashed, e
 	err = h.Front.Log.View(func(r pebble.Reader) error {
 		return d.Members(r, index, func(m catalog.Member) (bool, error) {
 			f, err := catalog.File(r, m.File)
-			if err == nil && f.Adler32 == nil && (len(f.GetHash()) == 0 || len(f.GetOrigins()) == 0) && f.GetSize() > 0 {
+			if err == nil && f.Adler32 == nil && f.GetObject() == "" && f.GetSize() > 0 {
 				var past catalog.Past
 				past, err = catalog.PastOf(r, f)
 				needed := slices.DeleteFunc(holders(origins, f), func(n *api.Node) bool { return !awaited(n, nil, slices.Contains(past.Seen, n.GetName()), false) })

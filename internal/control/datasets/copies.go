@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -128,6 +129,11 @@ func (svc *Service) SetHash(ctx context.Context, req *api.SetHashRequest) (*api.
 		return nil, err
 	}
 	result, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_SetHash{SetHash: req}})
+	for key := range req.GetStamps() {
+		if origin, ok := strings.CutSuffix(key, api.DrainingSuffix); ok {
+			svc.missedRead.Store(origin, true)
+		}
+	}
 	return &api.SetHashResponse{Hash: result.Hash}, err
 }
 

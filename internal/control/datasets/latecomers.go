@@ -110,14 +110,12 @@ func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f
 	})
 }
 
-// unasked returns the origins that may have a copy of a file, for all that its list could tell.
+// unasked returns the origins that may have a copy of a file, for all that its list could tell, and those that were draining at its first read.
 func (h *hasher) unasked(origins []*api.Node, f *api.File, past catalog.Past) []*api.Node {
-	if len(f.GetOrigins()) > 0 || f.GetObject() != "" {
-		return nil
-	}
 	return slices.DeleteFunc(slices.Clone(origins), func(n *api.Node) bool {
 		alike, _ := h.audited.Load(auditedCopy{f.GetId(), n.GetName()})
-		return alike == true || n.GetDraining() || alike == nil && slices.Contains(past.Seen, n.GetName()) || slices.Contains(past.Gone, n.GetName())
+		heard := len(f.GetOrigins()) > 0 || alike == nil && slices.Contains(past.Seen, n.GetName())
+		return alike == true || n.GetDraining() || heard && !slices.Contains(past.Draining, n.GetName()) || slices.Contains(past.Gone, n.GetName())
 	})
 }
 

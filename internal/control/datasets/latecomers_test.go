@@ -191,3 +191,24 @@ func TestADrainSettlesNoDispute(t *testing.T) {
 	g.Eventually("its removal", func() bool { _, _, code := g.Try("admin", "node", "remove", "later"); return code == 0 })
 	g.Run("get", task, t.TempDir())
 }
+
+// Bug 4950.
+func TestAnOriginThatListedAFileAndMissedItsFirstReadIsComparedWhenResumed(t *testing.T) {
+	t.Parallel()
+	g, stranger := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	b := g.addMirror()
+	g.Write(stranger, "other", nil)
+	g.addOrigin("stranger", stranger)
+	g.Write(g.Archive, "f", []byte("goof"))
+	g.Write(b.dir, "f", []byte("good"))
+	b.noBytes.Store(true)
+	dataset := g.add("f")
+	g.Run("admin", "node", "drain", "b")
+	task := g.skim(dataset)
+	b.noBytes.Store(false)
+	g.Run("admin", "node", "resume", "b")
+	g.Eventually("the result to be refused", func() bool {
+		_, said, _ := g.Try("get", task, t.TempDir())
+		return strings.Contains(said, "b has other bytes")
+	})
+}

@@ -46,6 +46,7 @@ type Service struct {
 	origins  *http.Client
 	disputed sync.Map // by auditedCopy: each catalog.Dispute that this leader has found
 
+	missedRead  sync.Map // the origins that have been draining at a first read since the last round of HashAhead
 	withdrawing sync.Map // by user: a *rate.Limiter
 
 	rights sync.RWMutex // keeps a share from coming between a look at who owns or reads a name, and the command that rests on it
