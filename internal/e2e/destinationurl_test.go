@@ -303,6 +303,8 @@ func TestTheOneStoreThatSeesOnlyCopiesIsNotDrained(t *testing.T) {
 	g.submit("echo >o", "--wait", "--deliver", "disk:skim", "--drop-copies")
 	g.amend(func(l *api.Layout) { l.Destinations[0].Stores = nil })
 	g.says(1, "no store but far", "admin", "node", "drain", "far")
-	must(0, os.Symlink(machine+"/results", g.Dir+"/results"))
+	must(0, errors.Join(os.CopyFS(g.Dir+"/results", os.DirFS(machine+"/results")), os.Remove(g.Dir+"/results/skim/manifest.json"))) // bug 4951
+	g.says(1, "no store but far", "admin", "node", "drain", "far")
+	must(0, errors.Join(os.RemoveAll(g.Dir+"/results"), os.Symlink(machine+"/results", g.Dir+"/results")))
 	g.Run("admin", "node", "drain", "far")
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A drain asked only that some store which stays is listed.
 
-**Fix.** A drain or a removal is refused if that store sees the mark of a folder of sole copies, and those that stay do not. So a lost store, or a destination that is away for all, holds nothing up. It looks for 8 s, newest folders first, and does not compare their files.
+**Fix.** A drain or a removal is refused if that store sees the mark of a folder of sole copies, and those that stay do not. So a lost store, or a destination that is away for all, holds nothing up. [4951](4951-drain-trusts-a-mark.md) made it stricter.
 
 **Test.** `TestTheOneStoreThatSeesOnlyCopiesIsNotDrained`.
 
-**Cost.** Up to 8 s for each drain or removal of a store.
+**Cost.** Up to 16 s for each drain or removal of a store.

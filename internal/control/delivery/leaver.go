@@ -16,9 +16,9 @@ import (
 // CheckLeaver refuses to do without a store that sees sole copies at a destination's path, where those that stay have another disk.
 // It needs that store's word, so neither a lost store nor a destination that is away holds a removal up.
 func (svc *Service) CheckLeaver(ctx context.Context, leaver string) error {
-	ctx, cancel := context.WithTimeout(ctx, oldPatience)
+	ctx, cancel := context.WithTimeout(ctx, 2*oldPatience)
 	defer cancel()
-	d, m := svc.Front.Directory(), move{Service: svc}
+	d := svc.Front.Directory()
 	for _, to := range d.GetLayout().GetDestinations() {
 		own, others := proto.CloneOf(to), proto.CloneOf(to)
 		own.Stores, others.Stores = []string{leaver}, nil
@@ -34,13 +34,31 @@ func (svc *Service) CheckLeaver(ctx context.Context, leaver string) error {
 			return err
 		}
 		if err := each(ctx, sole, func(ctx context.Context, d *queue.Delivery) error {
-			if unseen := m.try(ctx, d, &api.DeliveryOrder{Destination: others}); unseen != nil && m.try(ctx, d, &api.DeliveryOrder{Destination: own}) == nil {
-				return fmt.Errorf("%s has the only copy of the outputs of task %d, and no store but %s has shown that it sees it (%w): "+
+			if unseen := svc.seenOnlyBy(ctx, d, own, others); unseen != nil {
+				return fmt.Errorf("%s has the only copy of the outputs of task %d, and no store but %s has shown that it sees all of it (%w): "+
 					"first mount or copy all there for a store that stays, hidden files too, or remove such tasks", d.To(), d.GetTask(), leaver, unseen)
 			}
 			return nil
 		}); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// seenOnlyBy returns why some stores do not see a folder, or not all of it, if another does.
+func (svc *Service) seenOnlyBy(ctx context.Context, d *queue.Delivery, own, others *api.Destination) error {
+	brief, cancel := context.WithTimeout(ctx, oldPatience) // so that the one is still asked if the others' disk hangs
+	defer cancel()
+	marked := func(ctx context.Context, at *api.Destination) error {
+		return move{Service: svc}.try(ctx, d, &api.DeliveryOrder{Destination: at})
+	}
+	whole := func(ctx context.Context, at *api.Destination) error {
+		return move{Service: svc, to: at}.checkWhole(ctx, d, false)
+	}
+	for _, sees := range []func(context.Context, *api.Destination) error{marked, whole} { // a store of release 0.7 can tell only the first
+		if unseen := sees(brief, others); unseen != nil && sees(ctx, own) == nil {
+			return unseen
 		}
 	}
 	return nil
