@@ -132,6 +132,10 @@ func TestProgressOutlastsAHold(t *testing.T) {
 	r.end(1)
 	r.start(c)
 	waittest.Until(t, "the end of a save that no job can want", func() bool { _, err := os.Stat(stale); return err != nil })
+	c.stop()
+	c.server.began = time.Unix(1, 0) // a server that has run all along goes by age
+	c.server.dropOld()
+	r.start(c)
 	r.mustResume(0, []uint32{1}, 1, 1)
 	loadPart()
 }
