@@ -20,60 +20,75 @@ const (
 	providedAtOnce = 8
 )
 
-// provide reads the sent files and software of the stock's tasks through the region's caches. No plan stages those,
-// so a task that had yet to start here would otherwise find its data, and not its program.
+// A provider reads the sent files and software of the stock's tasks through the region's caches. No plan stages those,
+// so a task that had yet to start here would otherwise find its data, and not its program. The relay's lock guards its maps.
+type provider struct {
+	*relay
+	fetch   func(*api.Input) error
+	workers errgroup.Group
+	read    map[uint64]float64 // when, by file
+	busy    map[uint64]bool    // by task
+}
+
+func newProvider(r *relay, fetch func(*api.Input) error) *provider {
+	p := &provider{relay: r, fetch: fetch, read: map[uint64]float64{}, busy: map[uint64]bool{}}
+	p.workers.SetLimit(providedAtOnce)
+	return p
+}
+
 func (r *relay) provide(ctx context.Context) error {
 	caches := cacheclient.New(r.node.Dialer, r.node.Region, r.node.Directory)
 	defer caches.Close()
-	read := map[uint64]float64{}
+	p := newProvider(r, func(in *api.Input) error {
+		call, cancel := context.WithTimeout(ctx, 2*r.node.Directory().Lease())
+		defer cancel()
+		return caches.Copy(call, io.Discard, in, 0, in.GetFile().GetSize())
+	})
 	for sleep(ctx, r.node.Directory().Lease(), r.restocked) {
-		r.provideOnce(read, func(in *api.Input) error {
-			call, cancel := context.WithTimeout(ctx, 2*r.node.Directory().Lease())
-			defer cancel()
-			return caches.Copy(call, io.Discard, in, 0, in.GetFile().GetSize())
-		})
+		p.round()
 	}
+	_ = p.workers.Wait() // none fails
 	return ctx.Err()
 }
 
-// provideOnce releases each task whose files have all been fetched. The map has when each file last was.
-func (r *relay) provideOnce(read map[uint64]float64, fetch func(*api.Input) error) {
-	r.mu.Lock()
-	tickets := r.ledger.OneOfEachTask()
-	r.mu.Unlock()
-	maps.DeleteFunc(read, func(_ uint64, at float64) bool { return r.leases() > at+rereadLeases })
-	fetchAll := func(files []*api.Input) (all bool) {
-		all = true
-		for _, in := range files {
-			r.mu.Lock()
-			_, has := read[in.GetFile().GetId()]
-			r.mu.Unlock()
-			if has {
-				continue
-			}
-			if fetch(in) != nil { // the next round tries again
-				all = false
-				continue
-			}
-			r.mu.Lock()
-			read[in.GetFile().GetId()] = r.leases()
-			r.mu.Unlock()
-		}
-		return all
-	}
-	var tasks errgroup.Group
-	tasks.SetLimit(providedAtOnce)
+// round starts on each task that an earlier round is not still at.
+func (p *provider) round() {
+	p.mu.Lock()
+	tickets := slices.DeleteFunc(p.ledger.OneOfEachTask(), func(t *api.Ticket) bool { return p.busy[t.GetId().GetTask()] })
 	for _, t := range tickets {
-		tasks.Go(func() error {
+		p.busy[t.GetId().GetTask()] = true
+	}
+	maps.DeleteFunc(p.read, func(_ uint64, at float64) bool { return p.leases() > at+rereadLeases })
+	p.mu.Unlock()
+	for _, t := range tickets {
+		p.workers.Go(func() error {
 			needed, others := brought(t)
-			if fetchAll(needed) {
-				r.change(func() { r.ledger.HasFiles(t.GetId().GetTask()) })
+			if p.fetchAll(needed) {
+				p.change(func() { p.ledger.HasFiles(t.GetId().GetTask()) })
 			}
-			fetchAll(others)
+			p.fetchAll(others)
+			p.change(func() { delete(p.busy, t.GetId().GetTask()) })
 			return nil
 		})
 	}
-	_ = tasks.Wait()
+}
+
+// fetchAll reports whether every file has now been read. If not, the next round tries again.
+func (p *provider) fetchAll(files []*api.Input) (all bool) {
+	all = true
+	for _, in := range files {
+		p.mu.Lock()
+		_, has := p.read[in.GetFile().GetId()]
+		p.mu.Unlock()
+		switch {
+		case has:
+		case p.fetch(in) == nil:
+			p.change(func() { p.read[in.GetFile().GetId()] = p.leases() })
+		default:
+			all = false
+		}
+	}
+	return all
 }
 
 // brought lists what a ticket's job brings to its machine. The job does not wait for the others:

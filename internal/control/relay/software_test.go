@@ -33,7 +33,13 @@ func TestAJobIsHandedOutOnlyOnceItsFilesAreInTheRegion(t *testing.T) {
 		listed.Add(task, 0)
 	}
 	n := nodetest.New(t, &api.Settings{LeaseS: 60}).Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
-	r, read := &relay{node: n, ledger: stock.Open(nil)}, map[uint64]float64{}
+	r, unreadable := &relay{node: n, ledger: stock.Open(nil)}, uint64(99)
+	p := newProvider(r, func(in *api.Input) error {
+		if in.GetFile().GetId() == unreadable {
+			return errors.New("cut off")
+		}
+		return nil
+	})
 	ask := &api.Ask{Pilot: &api.Claims{}, Request: &api.SyncRequest{Local: &api.Local{Alone: true, Keepers: []uint64{0}, Free: &api.Resources{Cores: 9}}}}
 	expect := func(when string, stocked int, want ...uint64) {
 		t.Helper()
@@ -50,18 +56,36 @@ func TestAJobIsHandedOutOnlyOnceItsFilesAreInTheRegion(t *testing.T) {
 	r.ledger.Listed(listed)
 	r.addTickets(tickets)
 	expect("before any file was read", 2, bare, large)
-	r.provideOnce(read, func(in *api.Input) error {
-		if in.GetFile().GetId() == 99 {
-			return errors.New("cut off")
-		}
-		return nil
-	})
+	p.round()
+	_ = p.workers.Wait()
 	expect("with one pack unread", 3, sent)
-	r.provideOnce(read, func(*api.Input) error { return nil })
+	unreadable = 0
+	p.round()
+	_ = p.workers.Wait()
 	expect("with all read", 4, lost)
 	r.ledger.Listed(listed)
 	r.addTickets(tickets)
 	expect("after new tickets came", 4)
+}
+
+func TestASlowTaskHoldsUpNoLaterOne(t *testing.T) {
+	n := nodetest.New(t, &api.Settings{LeaseS: 60}).Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
+	r, secondRead, reads := &relay{node: n, ledger: stock.Open(nil)}, make(chan struct{}), make(chan uint64, 9)
+	p := newProvider(r, func(in *api.Input) error {
+		if reads <- in.GetFile().GetId(); in.GetFile().GetId() == 2 {
+			close(secondRead)
+		}
+		<-secondRead
+		return nil
+	})
+	for task := uint64(1); task <= 2; task++ {
+		binding, _ := proto.Marshal(&api.Binding{Bundle: &api.Input{File: &api.File{Id: task}}})
+		r.addTickets([]*api.Ticket{{Id: &api.AttemptID{Task: task}, Binding: binding}})
+		p.round()
+	}
+	if _ = p.workers.Wait(); r.ledger.Stocked() != 2 || len(reads) != 2 {
+		t.Errorf("%d jobs are ready after %d reads", r.ledger.Stocked(), len(reads))
+	}
 }
 
 func TestSmallSoftwareInALargePackIsAwaited(t *testing.T) {
