@@ -21,6 +21,7 @@ import (
 type copies struct {
 	auditor   *auditor
 	directory func() *api.Directory
+	stalled   func() bool // whether the leader tells nothing for want of stores
 	spare     spareTicket
 }
 
@@ -33,14 +34,15 @@ func (c *copies) poll(ctx context.Context, r reading) storePoll {
 // mayRemove returns an error unless every object is known to have two copies on stores that answer and stay.
 func (c *copies) mayRemove(ctx context.Context, name string) error {
 	var p storePoll
+	stalled := c.stalled()
 	r, done := c.spare.lend(nil)
 	problems, _ := r.await(ctx, func(r reading) ([]problem, error) {
 		p = c.poll(ctx, r)
-		return removalProblems(p, name), nil
+		return removalProblems(p, name, stalled), nil
 	})
 	done(problems)
 	// One that answers has counted the copies of all that it holds. Of what a silent one held, only the log can tell.
-	if _, up := p.answers[name]; len(problems) == 0 && !up && !p.cannotHaveLost() {
+	if _, up := p.answers[name]; len(problems) == 0 && !up && (stalled || !p.cannotHaveLost()) {
 		found, rest := new(audit), p.answering()
 		if err := c.auditor.countAll(ctx, rest, found); err != nil {
 			return connect.NewError(connect.CodeUnavailable, err)
@@ -56,12 +58,17 @@ func (c *copies) mayRemove(ctx context.Context, name string) error {
 		name, strings.Join(withProblems(new(api.GridState), problems).GetProblems(), "; ")))
 }
 
-func removalProblems(p storePoll, name string) []problem {
+// removalProblems asks for no counts before the removal of a silent store for which the leader is stalled, and leaves it to the log.
+// A store that has crashed may give none until it is told of tombstones, which waits for that removal.
+func removalProblems(p storePoll, name string, stalled bool) []problem {
 	answer, up := p.answers[name]
 	if up && !slices.ContainsFunc(p.stores, func(n *api.Node) bool { return n.GetName() == name && n.GetDraining() }) {
 		return []problem{{check: checkSingleCopy, text: "it is in use; drain it and wait for `tess grid --check` to pass"}}
 	}
-	problems := slices.Concat(p.uncounted(), p.unread())
+	problems := p.unread()
+	if up || !stalled {
+		problems = slices.Concat(p.uncounted(), problems)
+	}
 	if up && answer.Standing != nil && answer.Standing.Lost > 0 {
 		problems = append(problems, problem{check: checkLost, text: "it has the last copies of objects that it cannot read"})
 	}

@@ -46,7 +46,7 @@ func TestAStoreIsRemovedOnlyOnEvidenceFromThoseThatStay(t *testing.T) {
 	} {
 		p := soundPoll()
 		c.change(p)
-		if got := removalProblems(p, "a"); (len(got) == 0) != (c.want == "") || !strings.Contains(fmt.Sprint(got), c.want) {
+		if got := removalProblems(p, "a", false); (len(got) == 0) != (c.want == "") || !strings.Contains(fmt.Sprint(got), c.want) {
 			t.Errorf("%s: got %v, want %q", name, got, c.want)
 		}
 	}
@@ -89,7 +89,7 @@ func TestARemovalWaitsOutAPassingSingleCopy(t *testing.T) {
 		p := soundPoll()
 		looks++
 		p.answers["b"].Standing.Status.SingleCopies = uint64(looks % 2)
-		return removalProblems(p, "a"), nil
+		return removalProblems(p, "a", false), nil
 	})
 	if len(problems) > 0 || err != nil {
 		t.Errorf("got %v, %v", problems, err)
@@ -121,5 +121,21 @@ func TestACheckNamesTheStoresThatItHasNotRead(t *testing.T) {
 	p.answers["a"].Standing.OnlyProbed, p.answers["c"].Standing.OnlyProbed = true, true
 	if got := strings.Join(p.unvouched(), "\n"); !strings.Contains(got, "on a, c,") || !strings.Contains(got, "--deep") {
 		t.Errorf("with a and c only probed: %q", got)
+	}
+}
+
+// Bug 4940.
+func TestAStalledLeaderNeedsNoCountsToRemoveASilentStore(t *testing.T) {
+	uncounted := storeclient.Holding{Generation: "1", Standing: &storeclient.Standing{Status: new(api.NodeStatus)}}
+	p := storePoll{
+		stores:  []*api.Node{{Name: "silent"}, {Name: "leaving", Draining: true}, {Name: "c"}, {Name: "d"}},
+		answers: map[string]storeclient.Holding{"leaving": uncounted, "c": uncounted, "d": uncounted},
+	}
+	for _, name := range []string{"silent", "leaving"} {
+		for _, stalled := range []bool{false, true} {
+			if got := removalProblems(p, name, stalled); (len(got) == 0) != (name == "silent" && stalled) {
+				t.Errorf("to remove %s when stalled is %t: %v", name, stalled, got)
+			}
+		}
 	}
 }
