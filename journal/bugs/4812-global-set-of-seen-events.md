@@ -6,7 +6,7 @@
 
 **Cause.** A trial's fork has already seen its events, so every call gave 0, which obeys all the laws of a sum.
 
-**Fix.** A number is refused if the job's own call gave it over a dozen events or places, and 14 calls for the same events all give 0. Times and small counts are spared, since a first call may load a table.
+**Fix.** A number is refused if the job's own call gave it over a dozen events or places, the trial's gives 0, and events with new numbers fill it only at their first call ([4922](4922-rare-random-sum-is-refused.md)).
 
 **Test.** `test_events_that_a_global_set_has_seen_would_be_counted_again_elsewhere` and `test_a_table_may_be_loaded_at_the_first_call`.
 

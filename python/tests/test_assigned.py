@@ -53,9 +53,11 @@ def test_a_job_has_what_the_script_has_set(tmp_path, script):
     assert got == expected and "Error" not in got
 
 
-def test_what_a_jobs_own_import_sets_is_left_alone(tmp_path):
+@pytest.mark.parametrize("more", ["", "def main(): return sys.argv\nif __name__ == '__main__': main(), sys.argv"])
+def test_what_a_jobs_own_import_sets_is_left_alone(tmp_path, more):
     (tmp_path / "home").mkdir()
-    (tmp_path / "home/mine.py").write_text("import os, pkg\nother = pkg\nother.CUT = os.getpid()\nfn = lambda: pkg.CUT")
+    module = "import os, pkg\nother = pkg\nother.CUT = os.getpid()\nfn = lambda: pkg.CUT\n"
+    (tmp_path / "home/mine.py").write_text(module + more)
     assert len({*map(int, both(tmp_path, "from mine import fn"))}) == 2
 
 
@@ -63,6 +65,7 @@ def test_what_a_jobs_own_import_sets_is_left_alone(tmp_path):
     ("module", "script"),
     [
         ("pkg.CUT = 32 if '--tight' in sys.argv else 16", "sys.argv.append('--tight')"),
+        ("def tight(): return '--tight' in sys.argv\npkg.CUT = 16 + 16 * tight()", "sys.argv.append('--tight')"),
         ("pkg.CUT = 16", "mine.pkg.CUT = 32"),
     ],
 )
@@ -140,3 +143,14 @@ fn = lambda: [*map(str, pickle.loads(results.dumps([BAD, SCALES, SEEN])))]"""
 def test_a_generator_whose_state_root_would_drop_is_refused():
     with pytest.raises(pickle.PicklingError, match="would not bring all"):
         sending.dumps(pytest.importorskip("ROOT").TRandomMixMax(11))
+
+
+def test_a_shared_generator_of_any_class_is_seeded_anew(tmp_path):
+    pytest.importorskip("ROOT")
+    script = """\
+import ROOT
+from tess import rootrandom
+for kind in ROOT.TRandomMixMax, ROOT.TRandomRanluxpp, ROOT.TRandomMT64, ROOT.TRandom1, ROOT.TRandom3:
+    ROOT.gRandom = kept = kind(1234)
+    for _ in range(2): print(rootrandom.seed_shared()[0].Rndm(), kept.Rndm())"""
+    assert len({number for number in map(float, python(tmp_path, script).split()) if number > 1e-12}) == 20

@@ -306,8 +306,10 @@ def test_a_call_does_not_lack_a_variable_in_silence(monkeypatch):
     assert "25 in the job, and 30 here" in str(lacking.exception()) and sound.result() == 25
 
 
-def test_a_call_with_an_unseeded_generator_is_not_judged(monkeypatch):
+def test_a_call_with_an_unseeded_generator_is_judged_unless_it_draws(monkeypatch):
     monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
-    rng = np.random.default_rng()
+    rng, gauss = np.random.default_rng(), random.gauss
     with tess.Executor() as grid:
-        assert grid.submit(lambda: int(rng.random()) + getattr(json, "unsent", 0)).result() == 0
+        drawing = grid.submit(lambda: int(rng.random()) + getattr(json, "unsent", 0))
+        idle = grid.submit(lambda smear=False: getattr(json, "unsent", 0) + (smear and rng.random() + gauss()))
+    assert drawing.result() == 0 and "than here" in str(idle.exception())

@@ -230,3 +230,19 @@ def test_a_tree_that_readers_would_open_differently_must_be_named(archive):
         tess.map(len, "twice").result()
     assert tess.map(len, "twice", tree="Events;2").result() == 3
     (archive / "twice.root").unlink()  # each of the archive's entries is a folder for the next grid
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_a_function_that_changes_its_events_is_tried_on_those_of_the_file(is_in_place):
+    def count(events):
+        if is_in_place:
+            events.number.to_numpy()[:] //= 100
+        else:
+            events["number"] = events.number // 100
+        return np.count_nonzero(events.number.to_numpy() % 100 > 0)
+
+    sound, share = (tess.map(fn, "tree") for fn in (count, lambda events: count(events) / len(events)))
+    assert sound.result() == 3700
+    with pytest.raises(tess.TaskFailed, match="not a sum"):
+        share.result()

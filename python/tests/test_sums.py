@@ -39,7 +39,7 @@ def judge(fn, files, seconds=0.01):
             events, at, own = EVENTS[at : at + length], at + length, Evidence(ranges=1)
             chunk = tess.Chunk(path=f"d/it's {number}.root", first=first, last=first + length, file_seed=number + 1)
             answers.append(work.call(events, chunk))
-            trials.after(trials.filled(answers[-1]), events, chunk, seconds, own)
+            trials.after(trials.filled(answers[-1]), lambda events=events: events, chunk, seconds, own)
             evidence.add(Evidence.loads(own.dumps()))
     functools.reduce(functools.partial(adding.add, added=evidence.added), answers)
     return evidence.flaw() or evidence.doubt()
@@ -330,3 +330,8 @@ def test_a_histogram_of_rare_events_may_not_choose_its_bins(cut, is_weighted):
 
     assert "not a sum" in judge(fn, [[1200, 1200]])
     assert judge(lambda events: fn(events, (100, 300)), [[1200, 1200]]) == ""
+
+
+def test_a_large_weight_that_chance_has_given_only_to_the_jobs_own_call_is_accepted():
+    calls = []
+    assert judge(lambda e: {"all": len(e), "rate": 500 * (len(calls.append(1) or calls) == 1)}, [[400] * 2]) == ""

@@ -144,10 +144,22 @@ def _has_no_secret(setting: Setting, spelled: str) -> bool:
     return not texts
 
 
+@functools.lru_cache(4096)
+def _import_reads_arguments(text: str) -> bool:
+    """Look at a module's top, and into the functions that are named there, but not under a test of __name__."""
+    words: list[tuple[str, frozenset[str]]] = []
+    with suppress(SyntaxError, RecursionError), warnings.catch_warnings(action="ignore"):
+        run = (s for s in ast.parse(text).body if not (isinstance(s, ast.If) and "__name__" in ast.unparse(s.test)))
+        nodes = (pair for statement in run for pair in _nodes(statement))
+        words = [(getattr(node, "attr", getattr(node, "id", "")), within) for node, within in nodes]
+    top = {word for word, within in words if not within}
+    return any(word in READ_ARGUMENTS and within <= top for word, within in words)
+
+
 def _repeated_by_imports(texts: list[tuple[str, dict[str, Any]]], sent: set[str]) -> set[str]:
     """Return the modules whose settings a job makes for itself. Its imports have its variables, but no arguments."""
     by_name = {names["__name__"]: text for text, names in texts if names.get("__name__") in sent}
-    has_arguments = any(word in text for text in by_name.values() for word in READ_ARGUMENTS)
+    has_arguments = any(map(_import_reads_arguments, by_name.values()))
     return {name for name, text in by_name.items() if not has_arguments or re.search(r"\b(environ|getenv)\b", text)}
 
 

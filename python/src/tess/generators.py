@@ -46,6 +46,10 @@ def _shared(module: str) -> object:
     return importlib.import_module(module).shuffle.__self__
 
 
+def is_shared(reduced: tuple[Any, ...]) -> bool:
+    return reduced[0] in (_shared, rootrandom.shared)
+
+
 def _fresh(kind: type, bits: type) -> object:
     return kind(bits())
 

@@ -12,7 +12,7 @@ from typing import IO, Any
 import cloudpickle
 
 from tess import classes, kept, reducers
-from tess.generators import Generators
+from tess.generators import Generators, is_shared
 from tess.modules import globals_of
 from tess.reach import Reach, is_constant
 from tess.reducers import set_attributes
@@ -71,7 +71,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._constants: dict[object, object] = {}
         self._code_bytes: set[bytes] = set()
         self.reach = Reach()
-        self.draws_anew = False  # whether a job gets a generator with another state than the caller's
+        self.unseeded: list[object] = []  # the generators that a job has in another state, but for the shared ones
         self.classes: dict[str, type] = {}
         self.script: dict[str, object] = {}
         """The script's functions and classes, by the names under which a process pool looks for them."""
@@ -120,7 +120,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is _CACHED and value.__module__ in self._own_names:  # what it holds may be private, or one process's
             return _cached, (value.__wrapped__, value.cache_parameters())
         if special := self._generators.reduce(value):
-            self.draws_anew = True
+            self.unseeded += [value] * (not is_shared(special))
             return special
         if special := reducers.native(value) or self._instance(value):
             return special

@@ -1,14 +1,22 @@
 """Reads the ranges of events that the function of tess.map is given, with those of their friends."""
 
+import copy
 import functools
 import glob
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from tess import parcel
 
 _FIRST_CHUNK = "1 MB"
+
+
+def _sample(events: Any) -> list[bytes]:
+    """Return some numbers from all over each column."""
+    import awkward
+
+    return [part[:: len(part) // 256 + 1].tobytes() for part in awkward.to_buffers(events)[2].values()]
 
 
 class Events:
@@ -40,6 +48,11 @@ class Events:
 
     def read(self, first: int, last: int) -> Any:
         return self._joined(self._own.read(first, last), first)
+
+    def as_read(self, events: Any, first: int) -> Callable[[], Any]:
+        """Return what gives these events back, even if a function replaces a column or rescales it in place."""
+        kept, before = copy.copy(events), _sample(events)
+        return functools.cache(lambda: kept if _sample(kept) == before else self.read(first, first + len(kept)))
 
     def found(self) -> set[str]:
         """Return the optional columns that some file has had."""

@@ -7,6 +7,7 @@ But if new processes here agree with the job, and the session does not, then it 
 import copy
 import importlib
 import os
+import pickle
 import random
 import subprocess
 import sys
@@ -68,7 +69,9 @@ def _judge(call: calls.Call, sent: Sent, lost: set[str], output: bytes) -> str:
         shared = rootrandom.seed_shared() if sent.plan.uses_root else []
         random.seed()
         importlib.import_module("numpy.random").seed()
-        before, answer = _states(shared), repeat()
+        before, unseeded, answer = _states(shared), list(map(pickle.dumps, sent.unseeded)), repeat()
+        if list(map(pickle.dumps, sent.unseeded)) != unseeded:
+            raise forks.Failed("draws from a generator that each job seeds anew")  # so there is no verdict
         return answer, [state for state in _states(shared) if state not in before]
 
     def reads() -> str:
@@ -93,8 +96,6 @@ def _judge(call: calls.Call, sent: Sent, lost: set[str], output: bytes) -> str:
         return ""
     if evidence.possible_lacks and (path := forks.run(reads, _PATIENCE)):
         return f"the job cannot see {path}, which the function reads here: put it in send="
-    if sent.draws_anew:
-        return ""
     theirs, (ours, drawn) = comparing.flatten(value), forks.run(in_session, _PATIENCE)
     if comparing.have_same_numbers(theirs, ours):
         return ""

@@ -20,10 +20,13 @@ def shared(name: str) -> Any:
     return root.gRandom if name == "gRandom" else root.RooRandom.randomGenerator()
 
 
+def _any_seed(kind: str) -> int:
+    """Only the oldest classes choose a seed for 0. For others it is a fixed one, from which MixMax gives zeros."""
+    return 0 if kind in ("TRandom", "TRandom1", "TRandom2", "TRandom3") else random.SystemRandom().randrange(1, 1 << 63)
+
+
 def fresh(kind: str) -> object:
-    """The engines of the standard library take 0 as a seed like any other."""
-    seed = random.SystemRandom().getrandbits(63) + 1 if "StdEngine<" in kind else 0
-    return getattr(importlib.import_module("ROOT"), kind)(seed)
+    return getattr(importlib.import_module("ROOT"), kind)(_any_seed(kind))
 
 
 def seed_shared() -> list[Any]:
@@ -33,7 +36,7 @@ def seed_shared() -> list[Any]:
         with suppress(ImportError, AttributeError):  # which is an error only if the functions use it
             found.append(shared(name))
     for generator in found:
-        generator.SetSeed(0)
+        generator.SetSeed(_any_seed(generator.ClassName()))
     return found
 
 

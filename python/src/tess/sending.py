@@ -166,7 +166,7 @@ class Sent(NamedTuple):
     data: bytes  # what receiving.loads takes
     classes: dict[str, type]  # those that are in it, by their ids
     plan: Plan
-    draws_anew: bool  # as in Pickler
+    unseeded: list[object]  # as in Pickler
     variables: set[str]  # those of the session's environment that the code names, and its imports do not set
 
 
@@ -197,4 +197,4 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has
         pickler.dump((last, subclasses))
         pickler.dump(pickler.script.copy())
     variables = (load.reach.texts & os.environ.keys()) - plan.environment.keys()
-    return Sent(out.getvalue(), pickler.classes, plan, pickler.draws_anew, variables)
+    return Sent(out.getvalue(), pickler.classes, plan, pickler.unseeded, variables)

@@ -206,12 +206,19 @@ class Trial:
         )
 
     def _seen_before(self, answer: object, entries: Any) -> set[str]:
-        """Find what the job has filled from these very events, and no later call does, as behind a global set."""
-        ways = set(self._order.plenty & _numbers(answer).keys()) if len(entries) == len(self._events) else set()
-        for turn in range(_COPY_ROUNDS):
-            if ways:
-                ways -= filled(self._call(entries) if turn else answer).keys()
-        return ways and ways - self._times(entries)
+        """Find what events fill only the first time, whenever they get new numbers, as behind a global set."""
+        emptied = (_numbers(answer).keys() - filled(answer).keys()) & self._order.plenty
+        events, found = self._events, set[str]()
+        for column in filter(None, twins.candidates(events)) if emptied and len(entries) == len(events) else ():
+            ways = emptied - found
+            with suppress(Exception):  # the function's, at a number that it cannot use
+                for _ in range(_COPY_ROUNDS):  # a random number outlasts each with a chance of at most a quarter
+                    if ways:
+                        self._events = twins.renumbered(self._events, column)
+                        ways &= filled(self._call(entries)).keys() - filled(self._call(entries)).keys()
+                found |= ways
+            self._events = events
+        return found
 
     def _widened(self, entries: Any, lacking: Set[str]) -> Any:
         everything = np.arange(len(self._events))

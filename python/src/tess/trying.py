@@ -95,18 +95,19 @@ class Trials:
         self._seen, self._tried = set[str](), set[str]()  # the places that ranges have filled, and trials
         self._can_fork, self._has_files_as_keys, self._is_over = True, False, False
 
-    def after(self, filled: Flat, events: Any, chunk: Chunk, seconds: float, evidence: Evidence) -> None:
-        self._entries += len(events)
+    def after(self, filled: Flat, read: Callable[[], Any], chunk: Chunk, seconds: float, evidence: Evidence) -> None:
+        """`read` returns the chunk's events as they are in the file."""
+        self._entries += (length := chunk.last - chunk.first)
         self._spare_seconds += seconds / 50
         self._seconds_for_bins += seconds / 10
-        count = min(len(events), _MOST_ENTRIES, int(len(events) * _CALL_SECONDS / max(seconds, 1e-6)) + 1)
+        count = min(length, _MOST_ENTRIES, int(length * _CALL_SECONDS / max(seconds, 1e-6)) + 1)
         is_due = self._is_due(trials.places(filled, _FEW_PLACES) - self._tried, count)
         has_time = self._seconds_for_bins > _TRIAL_CALLS * seconds and not self._got.value.reduce
         rare = trials.places(filled) - self._tried if is_due or has_time else set()
         if not self._is_over and (is_due or rare - filled.keys()):
             self._longest, began = max(self._longest, count), time.monotonic()
             search_seconds = 2 * seconds * (seconds > _RANGE_SECONDS)
-            order = trials.Order(events, chunk, count, self._entries, rare, search_seconds, trials.plenty(filled))
+            order = trials.Order(read(), chunk, count, self._entries, rare, search_seconds, trials.plenty(filled))
             flaws, failure, tried = self._outcome(order, seconds)
             self._seconds_for_bins -= (time.monotonic() - began) * (not is_due)
             self._tried |= rare if failure else tried

@@ -10,7 +10,7 @@ import sys
 import time
 import traceback
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import asdict, replace
 from importlib.machinery import ModuleSpec
@@ -141,15 +141,17 @@ class _Mapper:
             evidence.columns |= self._reader.found()
             evidence.optional.update(self._work.reading.optional)
             evidence.ranges += 1
+            read = self._reader.as_read(events, first)
             start, first, began = first, first + len(events), time.monotonic()
             answer = self._watch(events, url, start, evidence) if self._watcher else self._call(events, start)
             seconds = time.monotonic() - began
             if first < last:  # the function may use the object again
                 answer = results.Reader(results.dumps(answer), self._got.classes).load()
             if not self._work.reduce:
-                self._check_shapes(answer, events, start, seconds)
+                self._check_shapes(answer, read, start, seconds)
             if self._trials:
-                self._trials.after(self._filled, events, self._chunk(events, start), seconds, evidence)
+                self._trials.after(self._filled, read, self._chunk(events, start), seconds, evidence)
+            del read
             yield answer
 
     def _chunk(self, events: Any, first: int) -> chunk.Chunk:
@@ -181,10 +183,10 @@ class _Mapper:
             self._longest = max(self._longest, count)
         return answer
 
-    def _check_shapes(self, answer: Any, events: Any, first: int, seconds: float) -> None:
+    def _check_shapes(self, answer: Any, read: Callable[[], Any], first: int, seconds: float) -> None:
         """Refuse an array whose shape follows the range's. Equal ranges would hide that, so a fork tries another."""
         if (shapes := dict(adding.shapes(answer))) and not self._has_tried_shapes:
-            self._has_tried_shapes = True
+            self._has_tried_shapes, events = True, read()
             fewer = events[: min(len(events) // 2, 101)] if len(events) > 1 else events[[0, 0]]
             other: Any = {way: None for way, shape in shapes.items() if type(shape) is tuple and len(events) in shape}
             with suppress(forks.Failed):
