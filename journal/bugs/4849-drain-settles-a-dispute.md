@@ -10,4 +10,4 @@
 
 **Test.** `TestADrainSettlesNoDispute`.
 
-**Cost.** A copy that is mended during the drain frees the results only once the origin is removed or resumed. `--allow-equal-inputs` still fetches them.
+**Cost.** The results stay refused meanwhile. `--allow-equal-inputs` still fetches them.

@@ -41,7 +41,7 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 			continue
 		}
 		comparing.Go(func() error {
-			if !svc.agreeWithHash(ctx, unheard[f], f) {
+			if !svc.agreeWithHash(ctx, unheard[f], search.staying, f) {
 				return fmt.Errorf("%q of %s was first read without %s, which has not shown the same bytes for it: "+
 					"mend or remove that copy, or if it is the right one, copy it again, add the file again and rerun what has read it", f.GetPath(), of, search.leaving)
 			} else if !svc.outlastsDrain(ctx, search, f) {
@@ -77,11 +77,14 @@ func (svc *Service) unheardLeavers(r pebble.Reader, search *strandedSearch, file
 	return unheard, nil
 }
 
-// agreeWithHash reports whether each of some origins shows that it has a file's bytes, or no good copy.
-func (svc *Service) agreeWithHash(ctx context.Context, origins []*api.Node, f *api.File) bool {
+// agreeWithHash reports whether each of some origins shows that it has a file's bytes, bytes that one which stays has too, or no good copy.
+func (svc *Service) agreeWithHash(ctx context.Context, origins, staying []*api.Node, f *api.File) bool {
 	answers := svc.finalHashes(ctx, origins, f, nil)
+	stays := func(hash []byte) bool {
+		return bytes.Equal(hash, f.GetHash()) || slices.ContainsFunc(svc.finalHashes(ctx, staying, f, nil), func(a *api.HashResponse) bool { return bytes.Equal(a.GetHash(), hash) })
+	}
 	return len(answers) == len(origins) && !slices.ContainsFunc(answers, func(a *api.HashResponse) bool {
-		return a.GetFailed() || len(a.GetHash()) > 0 && !bytes.Equal(a.GetHash(), f.GetHash())
+		return a.GetFailed() || len(a.GetHash()) > 0 && !stays(a.GetHash())
 	})
 }
 
@@ -115,7 +118,7 @@ func (h *hasher) unasked(origins []*api.Node, f *api.File, past catalog.Past) []
 	return slices.DeleteFunc(slices.Clone(origins), func(n *api.Node) bool {
 		alike, _ := h.audited.Load(auditedCopy{f.GetId(), n.GetName()})
 		heard := len(f.GetOrigins()) > 0 || alike == nil && slices.Contains(past.Seen, n.GetName())
-		return alike == true || n.GetDraining() || heard && !slices.Contains(past.Draining, n.GetName()) || slices.Contains(past.Gone, n.GetName())
+		return alike == true || n.GetDraining() && alike == nil || heard && !slices.Contains(past.Draining, n.GetName()) || slices.Contains(past.Gone, n.GetName())
 	})
 }
 

@@ -154,7 +154,7 @@ func TestADrainComparesAFileThatWasFirstReadWithoutItsOrigin(t *testing.T) {
 	b.noBytes.Store(false)
 	g.awaitProblem("first read without")
 	g.refuses("first read without", "admin", "node", "remove", "b")
-	g.check(os.Remove(b.dir + "/f"))
+	g.Write(g.Archive, "f", []byte("good")) // bug 4954: it is copied again
 	g.awaitProblem("")
 }
 

@@ -83,3 +83,12 @@ func TestDatasetsAreGoneThroughAgainForAnOriginThatIsResumed(t *testing.T) {
 		h.sweeps[1].next = 1
 	}
 }
+
+// Bug 4952.
+func TestADrainingOriginIsAskedAgainOnlyWhileItsCopyDiffers(t *testing.T) {
+	h, origins := &hasher{}, []*api.Node{{Name: "differs", Draining: true}, {Name: "other", Draining: true}}
+	h.audited.Store(auditedCopy{1, "differs"}, false)
+	if got := h.unasked(origins, &api.File{Id: 1}, catalog.Past{}); len(got) != 1 || got[0] != origins[0] {
+		t.Errorf("it asks %v", got)
+	}
+}
