@@ -308,3 +308,21 @@ func TestTheOneStoreThatSeesOnlyCopiesIsNotDrained(t *testing.T) {
 	must(0, errors.Join(os.RemoveAll(g.Dir+"/results"), os.Symlink(machine+"/results", g.Dir+"/results")))
 	g.Run("admin", "node", "drain", "far")
 }
+
+// Bug 4953.
+func TestOnlyCopiesAreNotLeftForACopyThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.submit("test {job} = 0 || echo >o", "--count", "3", "--wait", "--deliver", "disk:skim", "--drop-copies")
+	must(0, errors.Join(os.CopyFS(next, os.DirFS(g.disk)), os.Rename(g.disk, g.disk+".moved")))
+	for _, lacking := range [][]string{{"2"}, {"0", "1", "manifest.json", ".tess-lists"}} {
+		for _, name := range lacking {
+			must(0, os.RemoveAll(next+"/skim/"+name))
+		}
+		if g.moveTo(t.Context(), next) == nil {
+			t.Fatalf("it has moved to a copy that lacks %s", lacking)
+		}
+	}
+	must(0, g.moveTo(t.Context(), g.disk+".moved"))
+}

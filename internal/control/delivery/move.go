@@ -267,7 +267,8 @@ func (m move) checkWhole(ctx context.Context, d *queue.Delivery, atOld bool) (er
 	if d.GetClosed() && d.GetStopped() == "" {
 		order.Finished = &api.Finished{Task: d.GetTask()} // with no retry, it has had only one manifest
 		order.Finished.Committed, err = m.count(d.GetTask(), 1, func(job *queue.Job) bool { return !job.Plan.GetIntermediate() })
-	} else if hasOnlyCopies(d) {
+	}
+	if err == nil && hasOnlyCopies(d) {
 		order.Dropped, err = m.count(d.GetTask(), 0, func(job *queue.Job) bool { return job.History.GetDropped() && job.Output() != nil })
 	}
 	if err != nil {

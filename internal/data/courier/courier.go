@@ -187,9 +187,12 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 			}
 		}
 		if t.order.GetFinished() != nil {
-			return nil, t.checkFinished(ctx)
-		} else if t.order.GetDropped() > 0 {
-			return nil, t.folder.CheckCount(ctx, listName(""), int(t.order.GetDropped()))
+			if err := t.checkFinished(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if t.order.GetDropped() > 0 {
+			return nil, t.checkDropped(ctx)
 		}
 	}
 	orders := t.order.GetConsignments()
@@ -209,6 +212,37 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		return consigned, nil
 	}
 	return consigned, t.folder.Flush(slices.Concat(names...)...)
+}
+
+// checkDropped counts the lists of a folder of sole copies, and looks for the last file of some of them.
+func (t *trip) checkDropped(ctx context.Context) error {
+	jobs, err := t.folder.Sample(ctx, listName(""), int(t.order.GetDropped()))
+	if err != nil {
+		return err
+	}
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(objectsAtOnce)
+	for _, job := range slices.DeleteFunc(jobs, func(name string) bool { return !isShown(name) }) {
+		looks.Go(func() error {
+			defer t.moved()
+			list, _, err := t.folder.Read(ctx, listName(job), 0)
+			if err != nil {
+				return err
+			}
+			defer list.Close()
+			head, err := io.ReadAll(io.LimitReader(list, 2*parcel.MaxManifest))
+			m, parseErr := parcel.ParseHead(head)
+			if err = cmp.Or(err, parseErr); err != nil || len(m.Shown()) == 0 {
+				return err
+			}
+			last := m.Shown()[len(m.Shown())-1]
+			if size, err := t.folder.Size(ctx, path.Join(job, last.Name)); err != nil || size != last.Size {
+				return fmt.Errorf("it lacks %s, or part of it", path.Join(job, last.Name))
+			}
+			return nil
+		})
+	}
+	return looks.Wait()
 }
 
 // errNoOriginal says that a store has the disk or the credentials of only the new place.

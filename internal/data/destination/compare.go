@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -29,12 +30,14 @@ func (f *Folder) CheckCopy(ctx context.Context, original *Folder, last string) e
 		wanted, err := original.backend.list(ctx, path.Join(original.path, folders[i]))
 		if refusesListings(err) || errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
 			continue
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, errLongListing) {
 			return fmt.Errorf("the old folder cannot be compared with it: %s", err.Error())
 		}
 		names, err := f.backend.list(ctx, path.Join(f.path, folders[i]))
 		if f.moved(); refusesListings(err) || f.IsSpread() {
 			return ctx.Err()
+		} else if errors.Is(err, errLongListing) {
+			names = wanted // its subfolders are still compared
 		} else if unlessGone(err) != nil {
 			return err
 		}
@@ -55,17 +58,22 @@ func (f *Folder) CheckCopy(ctx context.Context, original *Folder, last string) e
 	return nil
 }
 
-// CheckCount fails if a subfolder has fewer entries than some. It passes over storage that cannot be listed whole.
-func (f *Folder) CheckCount(ctx context.Context, subfolder string, least int) error {
+// Sample returns some names of a subfolder, evenly spread, and fails if it has fewer than least. It does not count on storage that cannot be listed whole.
+func (f *Folder) Sample(ctx context.Context, subfolder string, least int) ([]string, error) {
 	names, err := f.backend.list(ctx, path.Join(f.path, subfolder))
 	switch {
-	case refusesListings(err) || f.IsSpread():
+	case refusesListings(err) || errors.Is(err, errLongListing) || f.IsSpread():
 	case unlessGone(err) != nil:
-		return err
+		return nil, err
 	case len(names) < least:
-		return fmt.Errorf("it has %d of the %d files of %s", len(names), least, subfolder)
+		return nil, fmt.Errorf("it has %d of the %d files of %s", len(names), least, subfolder)
 	}
-	return ctx.Err()
+	slices.Sort(names)
+	some := make([]string, min(len(names), leastCompared))
+	for i := range some {
+		some[i] = names[len(names)-1-i*len(names)/len(some)] // a copy that was cut short lacks the last
+	}
+	return some, ctx.Err()
 }
 
 // Size fails with fs.ErrNotExist for a file that is not there.

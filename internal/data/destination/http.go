@@ -111,6 +111,8 @@ func (s server) open(ctx context.Context, r request) (*http.Response, error) {
 	return nil, refusal{resp.StatusCode, fmt.Sprintf("%s answers %q to %s %s", s.base.Host, strings.TrimSpace(resp.Status), r.method, r.url.Path)}
 }
 
+const longestAnswer = 16 << 20
+
 // call is open for a short answer. The response's body has been read and closed.
 func (s server) call(ctx context.Context, r request) (answer, error) {
 	resp, err := s.open(ctx, r)
@@ -118,7 +120,7 @@ func (s server) call(ctx context.Context, r request) (answer, error) {
 		return answer{}, err
 	}
 	defer resp.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(resp.Body, 16<<20))
+	text, err := io.ReadAll(io.LimitReader(resp.Body, longestAnswer))
 	return answer{resp, text}, err
 }
 

@@ -3,6 +3,7 @@ package destination
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -29,6 +30,9 @@ func (f *Folder) Find(ctx context.Context, pick func(entry string) bool) (string
 	}
 	return "", unlessGone(err)
 }
+
+// errLongListing comes with the first of a folder's names.
+var errLongListing = errors.New("is too long to be read whole")
 
 // refusesListings tells a server that gives none from one that has failed.
 func refusesListings(err error) bool {
@@ -73,7 +77,9 @@ func (d *webDAV) list(ctx context.Context, folder string) (names []string, _ err
 			Collection *struct{} `xml:"propstat>prop>resourcetype>collection"`
 		} `xml:"response"`
 	}
-	if err := xml.Unmarshal(found.text, &listing); err != nil {
+	if err = xml.Unmarshal(found.text, &listing); err != nil && len(found.text) == longestAnswer {
+		err = fmt.Errorf("the listing of %q %w", folder, errLongListing)
+	} else if err != nil {
 		return nil, fmt.Errorf("read the listing of %q: %w", folder, err)
 	}
 	for _, e := range listing.Entries {
@@ -84,7 +90,7 @@ func (d *webDAV) list(ctx context.Context, folder string) (names []string, _ err
 			names = append(names, entryName(name, e.Collection != nil))
 		}
 	}
-	return names, nil
+	return names, err
 }
 
 func (s s3) list(ctx context.Context, folder string) (names []string, _ error) {
