@@ -41,9 +41,10 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 			continue
 		}
 		comparing.Go(func() error {
-			if !svc.agreeWithHash(ctx, unheard[f], search.staying, f) {
+			if !svc.agreeWithHash(ctx, unheard[f], f) {
 				return fmt.Errorf("%q of %s was first read without %s, which has not shown the same bytes for it: "+
-					"mend or remove that copy, or if it is the right one, copy it again, add the file again and rerun what has read it", f.GetPath(), of, search.leaving)
+					"mend or remove that copy. Or if it is right or newer, copy it again, add the file again, rerun what has read wrong bytes, "+
+					"and remove the old version of the dataset with `tess dataset rm`", f.GetPath(), of, search.leaving)
 			} else if !svc.outlastsDrain(ctx, search, f) {
 				return fmt.Errorf("no origin but %s has shown the same bytes for %q of %s: copy it again", search.leaving, f.GetPath(), of)
 			}
@@ -77,14 +78,12 @@ func (svc *Service) unheardLeavers(r pebble.Reader, search *strandedSearch, file
 	return unheard, nil
 }
 
-// agreeWithHash reports whether each of some origins shows that it has a file's bytes, bytes that one which stays has too, or no good copy.
-func (svc *Service) agreeWithHash(ctx context.Context, origins, staying []*api.Node, f *api.File) bool {
+// agreeWithHash reports whether each of some origins shows that it has a file's bytes, or no good copy.
+// That another has the same bytes by now is no excuse: it may have been mended since its wrong ones were read.
+func (svc *Service) agreeWithHash(ctx context.Context, origins []*api.Node, f *api.File) bool {
 	answers := svc.finalHashes(ctx, origins, f, nil)
-	stays := func(hash []byte) bool {
-		return bytes.Equal(hash, f.GetHash()) || slices.ContainsFunc(svc.finalHashes(ctx, staying, f, nil), func(a *api.HashResponse) bool { return bytes.Equal(a.GetHash(), hash) })
-	}
 	return len(answers) == len(origins) && !slices.ContainsFunc(answers, func(a *api.HashResponse) bool {
-		return a.GetFailed() || len(a.GetHash()) > 0 && !stays(a.GetHash())
+		return a.GetFailed() || len(a.GetHash()) > 0 && !bytes.Equal(a.GetHash(), f.GetHash())
 	})
 }
 

@@ -154,7 +154,10 @@ func TestADrainComparesAFileThatWasFirstReadWithoutItsOrigin(t *testing.T) {
 	b.noBytes.Store(false)
 	g.awaitProblem("first read without")
 	g.refuses("first read without", "admin", "node", "remove", "b")
-	g.Write(g.Archive, "f", []byte("good")) // bug 4954: it is copied again
+	g.Write(g.Archive, "f", []byte("good")) // bug 4954: it is copied again, which mends no result
+	g.add("f")
+	g.awaitProblem("tess dataset rm")
+	g.Run("dataset", "rm", dataset)
 	g.awaitProblem("")
 }
 
