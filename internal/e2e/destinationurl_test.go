@@ -208,7 +208,7 @@ func TestADestinationReturnsToItsURLWhateverUsersHaveDeleted(t *testing.T) {
 	}
 }
 
-// Bugs 4840 and 4841.
+// Bug 4840.
 func TestOnlyCopiesAreNotLeftWithStoresThatLackThem(t *testing.T) {
 	t.Parallel()
 	g := startDepot(t, 3)
@@ -224,11 +224,8 @@ func TestOnlyCopiesAreNotLeftWithStoresThatLackThem(t *testing.T) {
 	if must(0, os.Rename(g.disk, g.disk+".away")); leaveTo("store-1") == nil {
 		t.Fatal("it is left with a store that does not see its folders")
 	}
-	must(0, errors.Join(os.Rename(g.disk+".away", g.disk), os.Rename(g.disk+"/skim/manifest.json", g.disk+"/manifest.json")))
-	if leaveTo("store-1") == nil {
-		t.Fatal("it is left with a store that sees a folder as it was before its delivery ended")
-	}
-	must(0, errors.Join(os.Rename(g.disk+"/manifest.json", g.disk+"/skim/manifest.json"), os.Remove(g.disk+"/used/manifest.json"), leaveTo("store-1")))
+	// What owners have deleted from a disk that all stores share holds nothing up.
+	must(0, errors.Join(os.Rename(g.disk+".away", g.disk), os.RemoveAll(g.disk+"/skim/0"), os.Remove(g.disk+"/used/manifest.json"), leaveTo("store-1")))
 }
 
 // Bug 4843.
@@ -305,6 +302,11 @@ func TestTheOneStoreThatSeesOnlyCopiesIsNotDrained(t *testing.T) {
 	g.says(1, "no store but far", "admin", "node", "drain", "far")
 	must(0, errors.Join(os.CopyFS(g.Dir+"/results", os.DirFS(machine+"/results")), os.Remove(g.Dir+"/results/skim/manifest.json"))) // bug 4951
 	g.says(1, "no store but far", "admin", "node", "drain", "far")
+	layout := must(g.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetLayout()
+	layout.Destinations[0].Stores = []string{"store-0"}
+	if _, err := g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout}); err == nil { // bug 4841
+		t.Fatal("it is left with a store that has a folder as it was before its delivery ended")
+	}
 	must(0, errors.Join(os.RemoveAll(g.Dir+"/results"), os.Symlink(machine+"/results", g.Dir+"/results")))
 	g.Run("admin", "node", "drain", "far")
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The order carries both checks. A store that does not see the old folder's mark, or has the same path for both, makes the second.
 
-**Test.** `TestOnlyCopiesAreNotLeftWithStoresThatLackThem`, for the same path. A store without the old credentials has no test of its own.
+**Test.** `TestTheOneStoreThatSeesOnlyCopiesIsNotDrained`, for the same path. A store without the old credentials has no test of its own.
 
 **Cost.** None.

@@ -250,12 +250,27 @@ func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 		return fmt.Errorf("task %d is being delivered to %s, so the copy at the new url may lack jobs: let that end or give it up, and copy again; "+
 			"or else put the old url out of the stores' reach before you copy for the last time", d.GetTask(), d.To())
 	case d.GetClosed() || !atOld:
-		err = m.checkWhole(ctx, d, atOld)
+		if err = m.checkWhole(ctx, d, atOld); err != nil && atOld && m.lacksAsMuch(ctx, d) {
+			return nil
+		}
 	}
 	if err != nil {
 		return leftBehind(d, err)
 	}
 	return nil
+}
+
+// lacksAsMuch reports whether the stores that are taken off a path see a folder, and do not find it whole either, since its owner has deleted from it.
+func (m move) lacksAsMuch(ctx context.Context, d *queue.Delivery) bool {
+	old := proto.CloneOf(m.from)
+	old.Stores = nil
+	for _, n := range reaching(m.from, m.Front.Directory().Servers(api.Role_ROLE_STORE, "")) {
+		if !m.to.ReachedBy(n.GetName()) {
+			old.Stores = append(old.Stores, n.GetName())
+		}
+	}
+	return old.GetUrl() == m.to.GetUrl() && len(old.GetStores()) > 0 &&
+		m.try(ctx, d, &api.DeliveryOrder{Destination: old}) == nil && move{Service: m.Service, to: old}.checkWhole(ctx, d, false) != nil
 }
 
 // checkWhole has a folder compared with the old one. A store that cannot see both compares it with what the log knows of it.
