@@ -29,10 +29,10 @@ func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api
 }
 
 // unlikeCopy describes a file whose bytes a drain would lose, though an origin that stays lists one of its size.
-func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of string, files []*api.File) (problem string) {
+func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of string, files []*api.File) (problem string, _ error) {
 	unheard, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (map[*api.File][]*api.Node, error) { return svc.unheardLeavers(r, search, files) })
 	if err != nil {
-		return err.Error()
+		return "", err
 	}
 	comparing, ctx := errgroup.WithContext(ctx)
 	comparing.SetLimit(aheadTurns)
@@ -53,9 +53,9 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 		})
 	}
 	if err := comparing.Wait(); err != nil {
-		return err.Error()
+		return err.Error(), nil //nolint:nilerr // it describes the file
 	}
-	return ""
+	return "", nil
 }
 
 // unheardLeavers returns, for files that have been read, the draining origins that may have had no say in that, or are known to differ.

@@ -3,9 +3,14 @@ package datasets_test
 import (
 	"fmt"
 	"hash/adler32"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/net/webdav"
 
 	"example.org/tess/api"
 )
@@ -214,4 +219,25 @@ func TestAnOriginThatListedAFileAndMissedItsFirstReadIsComparedWhenResumed(t *te
 		_, said, _ := g.Try("get", task, t.TempDir())
 		return strings.Contains(said, "b has other bytes")
 	})
+}
+
+// Another's look at the grid, in which no origin drains, ends the search that a removal waits for.
+func TestARemovalOutlastsALookAtTheGrid(t *testing.T) {
+	t.Parallel()
+	g, dir := start(t, func(*api.Settings) {}), t.TempDir()
+	g.Write(g.Archive, "f", []byte("good"))
+	g.Write(dir, "f", []byte("good"))
+	var look atomic.Bool
+	dav := &webdav.Handler{FileSystem: webdav.Dir(dir), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if look.Swap(false) {
+			_, _ = g.Admin.Overview.Grid(t.Context(), &api.GridRequest{})
+		}
+		dav.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	g.addOrigin("mirror", server.URL)
+	g.add("f")
+	look.Store(true)
+	g.Run("admin", "node", "remove", "origin-0")
 }

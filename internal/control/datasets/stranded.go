@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/crash"
 )
@@ -157,7 +158,9 @@ func (s *Stranded) searchFor(wanted *strandedSearch) *strandedSearch {
 			defer cancel()
 			var problem string
 			err := crash.Catch(ctx, func() (err error) { problem, err = s.Service.findStranded(ctx, wanted); return err })
-			if err != nil {
+			if ctx.Err() != nil || errors.Is(err, context.Canceled) || errors.Is(err, replica.ErrNotLeader) { // it has no verdict, so a removal asks again
+				problem = stillLooking + wanted.leaving
+			} else if err != nil {
 				problem = fmt.Sprintf("cannot tell whether any file is only at the origins %s: %v", wanted.leaving, err)
 			}
 			s.mu.Lock()
@@ -287,7 +290,7 @@ func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, o
 	if err != nil {
 		return "", err
 	} else if len(files) == 0 {
-		return svc.unlikeCopy(ctx, search, of, doubted), nil
+		return svc.unlikeCopy(ctx, search, of, doubted)
 	}
 	problem = fmt.Sprintf("no origin but %s may have %q of %s", search.leaving, files[0].GetPath(), of)
 	if needsProof(files[0]) {
