@@ -301,6 +301,7 @@ func TestTheOneStoreThatSeesOnlyCopiesIsNotDrained(t *testing.T) {
 	g.amend(func(l *api.Layout) { l.Destinations[0].Stores = nil })
 	g.says(1, "no store but far", "admin", "node", "drain", "far")
 	must(0, errors.Join(os.CopyFS(g.Dir+"/results", os.DirFS(machine+"/results")), os.Remove(g.Dir+"/results/skim/manifest.json"))) // bug 4951
+	must(0, os.RemoveAll(machine+"/results/skim/0"))                                                                                // bug 4958: that its owner has deleted something excuses no other disk
 	g.says(1, "no store but far", "admin", "node", "drain", "far")
 	layout := must(g.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetLayout()
 	layout.Destinations[0].Stores = []string{"store-0"}

@@ -11,4 +11,4 @@ The check stops after 16 s, with the oldest folders unseen. To refuse then would
 
 **Test.** `TestTheOneStoreThatSeesOnlyCopiesIsNotDrained`.
 
-**Cost.** Up to 16 s. An upgraded store with such folders cannot be drained while the others that are asked are all of release 0.7.
+**Cost.** Up to 16 s.

@@ -7,7 +7,6 @@
 **Cause.** A completed folder was judged only by its manifest, and an open one only by its count of lists.
 
 **Fix.** Every folder of sole copies must have a list for each job whose copies were dropped. For 32 of those jobs, evenly spread and including the last by name, the last file must be there with its size.
-A change of `stores` is not refused for a folder that the stores which go do not find whole either.
 
 **Test.** `TestOnlyCopiesAreNotLeftForACopyThatWasCutShort`.
 

@@ -9,6 +9,6 @@
 **Fix.** The message names the last step, which is to remove the old version of the dataset.
 Passing once an origin that stays has the same bytes was built and undone: it also passes when a damaged copy has been read and then mended, and nobody would hear of the wrong results.
 
-**Test.** `TestADrainComparesAFileThatWasFirstReadWithoutItsOrigin`.
+**Test.** `TestADrainIsNotSatisfiedByALaterCopyOfAFileThatWasRead`.
 
 **Cost.** A version whose bytes no origin has any longer must be removed before the drain ends.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [4953](4953-copy-that-was-cut-short.md) took the folder for a copy that was cut short.
 
-**Fix.** It passes if the stores that go see the folder, and do not find it whole either.
+**Fix.** It passes if the others see a file that the stores which go write there. See [4958](4958-deleted-job-excuses-another-disk.md).
 
 **Test.** `TestOnlyCopiesAreNotLeftWithStoresThatLackThem`.
 
-**Cost.** What is left of such a folder is not compared.
+**Cost.** A small file stays in that folder's `.tess-parts`.

@@ -8,6 +8,6 @@
 
 **Fix.** That was undone.
 
-**Test.** `TestADrainComparesAFileThatWasFirstReadWithoutItsOrigin`.
+**Test.** `TestADrainIsNotSatisfiedByALaterCopyOfAFileThatWasRead`.
 
 **Cost.** As in 4954.

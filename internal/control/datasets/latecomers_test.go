@@ -159,7 +159,23 @@ func TestADrainComparesAFileThatWasFirstReadWithoutItsOrigin(t *testing.T) {
 	b.noBytes.Store(false)
 	g.awaitProblem("first read without")
 	g.refuses("first read without", "admin", "node", "remove", "b")
-	g.Write(g.Archive, "f", []byte("good")) // bug 4954: it is copied again, which mends no result
+	g.check(os.Remove(b.dir + "/f"))
+	g.awaitProblem("")
+}
+
+// Bugs 4954 and 4957.
+func TestADrainIsNotSatisfiedByALaterCopyOfAFileThatWasRead(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(s *api.Settings) { s.LeaseS = 3 })
+	b := g.addMirror()
+	g.Write(g.Archive, "f", []byte("goof"))
+	g.Write(b.dir, "f", []byte("good"))
+	b.noBytes.Store(true)
+	dataset := g.add("f")
+	g.Run("admin", "node", "drain", "b")
+	g.gives("goof", dataset, "f")
+	b.noBytes.Store(false)
+	g.Write(g.Archive, "f", []byte("good")) // it is copied again, which mends no result
 	g.add("f")
 	g.awaitProblem("tess dataset rm")
 	g.Run("dataset", "rm", dataset)

@@ -46,20 +46,18 @@ func (svc *Service) CheckLeaver(ctx context.Context, leaver string) error {
 	return nil
 }
 
-// seenOnlyBy returns why some stores do not see a folder, or not all of it, if another does.
+// seenOnlyBy returns why some stores do not see a folder, or not all of it, if another has it on a disk of its own.
 func (svc *Service) seenOnlyBy(ctx context.Context, d *queue.Delivery, own, others *api.Destination) error {
 	brief, cancel := context.WithTimeout(ctx, oldPatience) // so that the one is still asked if the others' disk hangs
 	defer cancel()
-	marked := func(ctx context.Context, at *api.Destination) error {
-		return move{Service: svc}.try(ctx, d, &api.DeliveryOrder{Destination: at})
+	m := move{Service: svc, to: others}
+	unseen := m.try(brief, d, &api.DeliveryOrder{Destination: others})
+	marked := unseen == nil
+	if marked {
+		unseen = m.checkWhole(brief, d, false)
 	}
-	whole := func(ctx context.Context, at *api.Destination) error {
-		return move{Service: svc, to: at}.checkWhole(ctx, d, false)
+	if unseen == nil || m.try(ctx, d, &api.DeliveryOrder{Destination: own}) != nil || marked && m.areOneDisk(ctx, d, own, others) {
+		return nil
 	}
-	for _, sees := range []func(context.Context, *api.Destination) error{marked, whole} { // a store of release 0.7 can tell only the first
-		if unseen := sees(brief, others); unseen != nil && sees(ctx, own) == nil {
-			return unseen
-		}
-	}
-	return nil
+	return unseen
 }

@@ -239,18 +239,18 @@ func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 		atOld, deleted = err == nil, errors.As(err, new(deletion))
 	}
 	missing := try(&api.DeliveryOrder{Destination: m.to})
-	switch probe := "/.tess-parts/" + rand.Text(); {
+	switch {
 	case missing != nil && (atOld || hasOnlyCopies(d) && !deleted):
 		err = missing
 	case missing != nil && !m.anyOld:
 		return errUnseen
 	case missing != nil: // its owner has deleted it
-	case atOld && !d.GetClosed() && (try(&api.DeliveryOrder{Destination: m.to, Folder: probe, Claim: true}) != nil || try(&api.DeliveryOrder{Destination: m.from, Folder: probe}) != nil):
+	case atOld && !d.GetClosed() && !m.areOneDisk(ctx, d, m.to, m.from):
 		// So the two urls are not doors to one storage.
 		return fmt.Errorf("task %d is being delivered to %s, so the copy at the new url may lack jobs: let that end or give it up, and copy again; "+
 			"or else put the old url out of the stores' reach before you copy for the last time", d.GetTask(), d.To())
 	case d.GetClosed() || !atOld:
-		if err = m.checkWhole(ctx, d, atOld); err != nil && atOld && m.lacksAsMuch(ctx, d) {
+		if err = m.checkWhole(ctx, d, atOld); err != nil && atOld && m.keepsDisk(ctx, d) { // its owner has deleted from it
 			return nil
 		}
 	}
@@ -260,17 +260,20 @@ func (m move) check(ctx context.Context, d *queue.Delivery) (err error) {
 	return nil
 }
 
-// lacksAsMuch reports whether the stores that are taken off a path see a folder, and do not find it whole either, since its owner has deleted from it.
-func (m move) lacksAsMuch(ctx context.Context, d *queue.Delivery) bool {
-	old := proto.CloneOf(m.from)
-	old.Stores = nil
-	for _, n := range reaching(m.from, m.Front.Directory().Servers(api.Role_ROLE_STORE, "")) {
-		if !m.to.ReachedBy(n.GetName()) {
-			old.Stores = append(old.Stores, n.GetName())
-		}
-	}
-	return old.GetUrl() == m.to.GetUrl() && len(old.GetStores()) > 0 &&
-		m.try(ctx, d, &api.DeliveryOrder{Destination: old}) == nil && move{Service: m.Service, to: old}.checkWhole(ctx, d, false) != nil
+// areOneDisk reports whether what some stores write in a folder is seen by others.
+func (m move) areOneDisk(ctx context.Context, d *queue.Delivery, writers, readers *api.Destination) bool {
+	probe := "/.tess-parts/" + rand.Text()
+	return m.try(ctx, d, &api.DeliveryOrder{Destination: writers, Folder: probe, Claim: true}) == nil && m.try(ctx, d, &api.DeliveryOrder{Destination: readers, Folder: probe}) == nil
+}
+
+// keepsDisk reports whether stores are only taken off a path that is the same disk for the others.
+func (m move) keepsDisk(ctx context.Context, d *queue.Delivery) bool {
+	stores := reaching(m.from, m.Front.Directory().Servers(api.Role_ROLE_STORE, ""))
+	return m.from.GetUrl() == m.to.GetUrl() && !slices.ContainsFunc(stores, func(n *api.Node) bool {
+		old := proto.CloneOf(m.from)
+		old.Stores = []string{n.GetName()}
+		return !m.to.ReachedBy(n.GetName()) && !m.areOneDisk(ctx, d, m.to, old)
+	})
 }
 
 // checkWhole has a folder compared with the old one. A store that cannot see both compares it with what the log knows of it.
