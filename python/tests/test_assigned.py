@@ -53,12 +53,14 @@ def test_a_job_has_what_the_script_has_set(tmp_path, script):
     assert got == expected and "Error" not in got
 
 
-@pytest.mark.parametrize("more", ["", "def main(): return sys.argv\nif __name__ == '__main__': main(), sys.argv"])
+@pytest.mark.parametrize(
+    "more", ["", "def main(): return sys.argv\nif __name__ == '__main__': main(), sys.argv", "import sys\nV = sys.argv"]
+)
 def test_what_a_jobs_own_import_sets_is_left_alone(tmp_path, more):
     (tmp_path / "home").mkdir()
     module = "import os, pkg\nother = pkg\nother.CUT = os.getpid()\nfn = lambda: pkg.CUT\n"
     (tmp_path / "home/mine.py").write_text(module + more)
-    assert len({*map(int, both(tmp_path, "from mine import fn"))}) == 2
+    assert len({*map(int, both(tmp_path, "import sys\nsys.argv.append('-v')\nfrom mine import fn"))}) == 2
 
 
 @pytest.mark.parametrize(

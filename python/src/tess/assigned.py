@@ -27,6 +27,9 @@ _STAYS_HOME = re.compile(
 )
 _SETTER = re.compile(r"set|use|config|update|enable|disable", re.IGNORECASE)
 READ_ARGUMENTS = ("argv", "parse_args", "parse_known_args")
+_OF_THE_PROCESS = re.compile(
+    r"u?random|\w*rand(bits|int|range)|default_rng|SeedSequence|secrets|uuid4|getpid|time(_ns)?"
+)
 _MOST_CHARACTERS = 1 << 16
 
 
@@ -145,22 +148,25 @@ def _has_no_secret(setting: Setting, spelled: str) -> bool:
 
 
 @functools.lru_cache(4096)
-def _import_reads_arguments(text: str) -> bool:
-    """Look at a module's top, and into the functions that are named there, but not under a test of __name__."""
+def _words_of_import(text: str) -> set[str]:
+    """Return the names at a module's top and in the functions named there, but not under a test of __name__."""
     words: list[tuple[str, frozenset[str]]] = []
     with suppress(SyntaxError, RecursionError), warnings.catch_warnings(action="ignore"):
         run = (s for s in ast.parse(text).body if not (isinstance(s, ast.If) and "__name__" in ast.unparse(s.test)))
         nodes = (pair for statement in run for pair in _nodes(statement))
         words = [(getattr(node, "attr", getattr(node, "id", "")), within) for node, within in nodes]
     top = {word for word, within in words if not within}
-    return any(word in READ_ARGUMENTS and within <= top for word, within in words)
+    return {word for word, within in words if within <= top}
 
 
 def _repeated_by_imports(texts: list[tuple[str, dict[str, Any]]], sent: set[str]) -> set[str]:
     """Return the modules whose settings a job makes for itself. Its imports have its variables, but no arguments."""
     by_name = {names["__name__"]: text for text, names in texts if names.get("__name__") in sent}
-    has_arguments = any(map(_import_reads_arguments, by_name.values()))
-    return {name for name, text in by_name.items() if not has_arguments or re.search(r"\b(environ|getenv)\b", text)}
+    words = {name: _words_of_import(text) for name, text in by_name.items()}
+    if len(sys.argv) < 2 or all(some.isdisjoint(READ_ARGUMENTS) for some in words.values()):
+        return set(by_name)
+    drawing = {name for name, some in words.items() if any(map(_OF_THE_PROCESS.fullmatch, some))}
+    return drawing | {name for name, text in by_name.items() if re.search(r"\b(environ|getenv)\b", text)}
 
 
 def made(own: dict[str, ModuleType], reach: Reach) -> list[Setting]:
