@@ -156,3 +156,11 @@ for kind in ROOT.TRandomMixMax, ROOT.TRandomRanluxpp, ROOT.TRandomMT64, ROOT.TRa
     ROOT.gRandom = kept = kind(1234)
     for _ in range(2): print(rootrandom.seed_shared()[0].Rndm(), kept.Rndm())"""
     assert len({number for number in map(float, python(tmp_path, script).split()) if number > 1e-12}) == 20
+
+
+@pytest.mark.xfail(reason="4961: no class is looked into for the arguments", raises=AssertionError, strict=True)
+def test_a_setting_that_an_import_makes_from_the_arguments_through_a_class_is_sent(tmp_path):
+    (tmp_path / "home").mkdir()
+    module = "class Options:\n    def __init__(self): self.cut = len(sys.argv)\npkg.CUT = Options().cut"
+    (tmp_path / "home/mine.py").write_text(f"import sys, pkg\n{module}\nfn = lambda: pkg.CUT")
+    assert both(tmp_path, "import sys\nsys.argv.append('--tight')\nfrom mine import fn") == ("2\n", "2\n")

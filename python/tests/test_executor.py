@@ -313,3 +313,15 @@ def test_a_call_with_an_unseeded_generator_is_judged_unless_it_draws(monkeypatch
         drawing = grid.submit(lambda: int(rng.random()) + getattr(json, "unsent", 0))
         idle = grid.submit(lambda smear=False: getattr(json, "unsent", 0) + (smear and rng.random() + gauss()))
     assert drawing.result() == 0 and "than here" in str(idle.exception())
+
+
+@pytest.mark.xfail(reason="4963: a generator that is only copied seems unused", raises=tess.TaskFailed, strict=True)
+def test_a_call_that_draws_from_a_jump_of_an_unseeded_generator_is_not_judged(monkeypatch):
+    monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
+    rng = np.random.default_rng()
+
+    def toy():
+        return int(np.random.Generator(rng.bit_generator.jumped()).random()) + getattr(json, "unsent", 0)
+
+    with tess.Executor() as grid:
+        assert grid.submit(toy).result() == 0

@@ -1,6 +1,7 @@
 import contextlib
 import json
 import os
+import pickle
 import re
 import shutil
 import signal
@@ -246,3 +247,17 @@ def test_a_function_that_changes_its_events_is_tried_on_those_of_the_file(is_in_
     assert sound.result() == 3700
     with pytest.raises(tess.TaskFailed, match="not a sum"):
         share.result()
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_column_may_be_optional(request, archive):
+    (path := archive / "optional/a.root").parent.mkdir()
+    with uproot.recreate(path) as file:
+        file.mkrntuple("Events", ak.Array({"x": [1.5, None, 2.0]}))
+    subprocess.run(["tess", "dataset", "add", "optional", "optional/"], check=True)
+    try:
+        pickle.dumps(uproot.open(path)["Events"].arrays())
+    except TypeError:  # with some releases of awkward and numpy
+        reason = "4962: a job pickles a range to send it home"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=tess.TaskFailed, strict=True))
+    assert tess.map(len, "optional").result() == 3
