@@ -280,6 +280,7 @@ func (r repair) wants(holders, stores []*api.Node) bool {
 // Until it has been tried for some time, it goes no further than a store that may only be restarting, so that no link is crossed in vain.
 func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
+	unanswered := false
 	known := r.backlog.entry(id)
 	ctx = context.WithValue(ctx, ownerKey{}, known.owner)
 	peers, furthest := r.racer.Paces.Prefer(r.partners(id.Key), outlier.Slow, r.standsIn), placement.Foreign
@@ -302,6 +303,7 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 			if errors.Is(err, packs.ErrNotFound) || liveness.Status(err) == http.StatusGone {
 				return nil // deleted or dropped meanwhile
 			}
+			unanswered = unanswered || liveness.Status(err) == 0
 			failure, awaited = fmt.Errorf("copy %s to %s: %w", id.Key, name, err), liveness.Status(err) != http.StatusInsufficientStorage
 		}
 		if awaited && known.tries < nearTries {
@@ -314,6 +316,9 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 	left := r.left(id, holders, failure)
 	if left == nil && !r.view.equal(r.server.view.Load()) { // a store may have come back, and the surveys have passed the new copy by
 		return &entry{id: id, lack: unknown}
+	}
+	if left == nil && unanswered { // a copy that got no answer may have landed too
+		return &entry{id: id, due: time.Now().Add(r.patience())}
 	}
 	return left
 }

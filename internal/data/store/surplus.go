@@ -75,11 +75,7 @@ func (s *server) shedSurplus(ctx context.Context) error {
 		if v == nil || v.inGrace() || v.draining || !v.equal(s.surveyed.Load()) || time.Now().Before(rest) {
 			return false
 		}
-		for _, peer := range v.up {
-			if _, seen := s.surplusOn.LoadAndDelete(peer.GetName()); seen {
-				s.client.TellSurplus(ctx, s.Token(auth.Store), peer)
-			}
-		}
+		s.tellSurplus(ctx, v)
 		if began.IsZero() {
 			if relieves = needsRelief(s, v, relieves); !s.surplusSeen.Swap(false) && !relieves {
 				return false
@@ -106,6 +102,15 @@ func (s *server) shedSurplus(ctx context.Context) error {
 		}
 		return true
 	})
+}
+
+// tellSurplus passes on what counts have found of other stores' copies. Nothing else may ever tell them, so it is kept until they have heard.
+func (s *server) tellSurplus(ctx context.Context, v *view) {
+	for _, peer := range v.up {
+		if _, seen := s.surplusOn.LoadAndDelete(peer.GetName()); seen && !s.client.TellSurplus(ctx, s.Token(auth.Store), peer) {
+			s.surplusOn.Store(peer.GetName(), true)
+		}
+	}
 }
 
 // A surplus is a copy here, and the stores that make it so.

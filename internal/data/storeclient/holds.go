@@ -130,8 +130,8 @@ func (c *Client) Verify(ctx context.Context, token string, store *api.Node, ids 
 }
 
 // TellSurplus has a store look for copies of its own that are no longer wanted.
-func (c *Client) TellSurplus(ctx context.Context, token string, store *api.Node) {
-	c.holds(ctx, token, []*api.Node{store}, nil, "?surplus=1")
+func (c *Client) TellSurplus(ctx context.Context, token string, store *api.Node) (heard bool) {
+	return len(c.holds(ctx, token, []*api.Node{store}, nil, "?surplus=1")) > 0
 }
 
 // Abandon tells a store that nothing refers to these objects, so that it need not miss those of which it has only a bad copy.
