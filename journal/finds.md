@@ -55,6 +55,23 @@ The first three rows fell from 33 finds to 29, but those of rank 1 rose from one
 The core's tester wrote a checker of its own. In 56 runs of 20,753 jobs in all, that found no broken promise, and caught the seven faults that were planted in each record. It does not judge P4, P6, deliveries or quotas.
 All of that tester's finds came from reading the code.
 
+A last three had `984cb14f` for 30 to 45 minutes. The others had the fixes that followed, for 10 to 30 minutes.
+
+| Part | Bugs | Rank 1 | Rank 2 | Rank 3 | Caused by a fix |
+|---|---|---|---|---|---|
+| The core, with a checked record | 4780 to 4785 | 0 | 4 | 2 | 1 in part |
+| Clients and connectors, and earlier mends | 4800 to 4816 | 3 | 11 | 3 | 3 |
+| Operators' tools, and earlier mends | 4820 to 4830 | 0 | 5 | 6 | 1 in part |
+| Fixes to caches, saves and stock | 4900, 4901 | 0 | 1 | 1 | 1 |
+| Fixes to pilots | 4910 to 4912 | 0 | 2 | 1 | 3 |
+| Fixes to analyses | 4920 to 4926 | 2 | 3 | 2 | 6 |
+| Fixes to the log | 4940 | 0 | 0 | 1 | 0 |
+| Fixes to deliveries and origins | 4950 to 4958 | 0 | 6 | 3 | 6 |
+| The mends of the analyses' finds | 4960 to 4963 | 0 | 2 | 2 | 1 |
+
+The first three rows rose from 29 finds to 34, with three of rank 1 again, all in the Python package. **So the finds are not falling,** though the core's tester found none of rank 1. Fixes again caused two thirds of what their testers found.
+Grids of 0.6.0 and 0.7.0 were upgraded under load, with and without faults, and all 715 tasks kept whole outputs.
+
 ## What the fixes cost
 
 `taskset -c 0-11 tessbench jobs --jobs 10000` ran on a quiet machine of 32 AMD EPYC cores, on 0.7.0 and on `21acfa5d` in turn.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -328,4 +329,14 @@ func TestOnlyCopiesAreNotLeftForACopyThatWasCutShort(t *testing.T) {
 		}
 	}
 	must(0, g.moveTo(t.Context(), g.disk+".moved"))
+}
+
+func TestAMoveSeesEveryFileOfACopyOfOnlyCopies(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.submit("echo >a; echo >z", "--wait", "--deliver", "disk:skim", "--drop-copies")
+	must(0, errors.Join(os.CopyFS(next, os.DirFS(g.disk)), os.Rename(g.disk, g.disk+".moved"), os.Remove(next+"/skim/0/a")))
+	err := g.moveTo(t.Context(), next)
+	bugtest.Shows(t, err == nil, "4953: with the old place out of sight, only a sample of the files is looked for", err)
 }
