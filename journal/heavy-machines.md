@@ -73,3 +73,4 @@ That job had finished behind the cut. Its region's servers were killed 4 s after
 That attempt had computed for 1.3 s, and the job then went on from its furthest save. The cause of the delay was not traced. It looks like [4301](bugs/4301-further-save-not-awaited.md).
 
 The same folder ran once more on `9397dc06`, which has the fix of 4301. **It passed the checker,** with 1,772 jobs committed at 1.72 times the bound, beside other work.
+The same seed passed again on `8628bb6d`, at 1.43 times the bound, with no warning.

@@ -109,3 +109,9 @@ Each came once with four of `e2e`'s tests at once, and the second again with thr
 |---|---|---|
 | `TestOverlappingColumnsLeaveTheOriginOnce` | The origin sent each block once, but readers were waiting for 1.3 MB of 16 MB. | Pausing the caches through the election |
 | `TestWorkOnOutputsRunsInTheRegionThatStoresThem` | One task ran in the other region. | Pausing the region's stores for 1.5 to 5 s under the task before it |
+
+## Release 0.8 on two cores
+
+The method was the same, on a machine whose other cores had a load of about 100.
+While other work also shared the two cores, `TestSmallNightKeepsEveryPromise` failed, and so did one replay of it: ten or eleven jobs that exit to save got almost nowhere, with an interval of 0.14 s. That looks like what is left of [2640](bugs/2640-start-takes-the-interval.md), and was not traced further.
+With the cores kept free the replay ended in 77 s, against 57 s for 0.7.0, in one run each.
