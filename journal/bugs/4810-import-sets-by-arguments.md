@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [4720](4720-home-setting-overrides-import.md) left such statements to the job, whose imports have no arguments.
 
-**Fix.** If a sent module may read the arguments, the session's values are sent again, except for modules that read the environment. A package is also found through an own module that holds it.
+**Fix.** Only the second route is fixed: a package is also found through an own module that holds it. For the first, the session's values were sent again if a sent module might read the arguments. That froze random seeds three times, and was undone ([4971](4971-helpers-seed-is-frozen.md)).
 
-**Test.** `test_what_a_jobs_own_import_would_set_otherwise_is_sent`.
+**Test.** `test_what_a_jobs_own_import_would_set_otherwise_is_sent`. Its two cases with arguments are expected to fail.
 
-**Cost.** A module that reads both is still left to the job, as in [3324](3324-calls-are-not-checked.md).
+**Cost.** None. The first route is open, as a part of [4961](4961-arguments-through-a-class.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [4810](4810-import-sets-by-arguments.md) searched the whole text of each module.
 
-**Fix.** Only a module's top counts, outside tests of `__name__`, and the functions that it names there.
+**Fix.** At first the search left out tests of `__name__`. It has since been removed ([4971](4971-helpers-seed-is-frozen.md)).
 
 **Test.** `test_what_a_jobs_own_import_sets_is_left_alone`.
 

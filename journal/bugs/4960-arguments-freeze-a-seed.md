@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [4810](4810-import-sets-by-arguments.md) then sent the session's value of every setting that imports make.
 
-**Fix.** It does so only if the session has arguments, and not for a module whose import names a source of random numbers, the time or the process.
+**Fix.** At first, modules that name a source of random numbers were left out. That missed other sources, so no such value is sent any more ([4971](4971-helpers-seed-is-frozen.md)).
 
 **Test.** `test_what_a_jobs_own_import_sets_is_left_alone`.
 
-**Cost.** Such a module's settings from the arguments are lost again, as a part of 3324. A seed that it takes from another module is still the session's.
+**Cost.** That of 4971.

@@ -4,7 +4,7 @@
 
 **How it showed.** A call with inputs had 16 for 32, where a class or another module's function parsed them.
 
-**Cause.** The fix of [4810](4810-import-sets-by-arguments.md) follows only functions that the same module's top names.
+**Cause.** A job's imports have no arguments. The fix of [4810](4810-import-sets-by-arguments.md) followed only functions that the same module's top names. It is now undone ([4971](4971-helpers-seed-is-frozen.md)), so every route from the arguments is open.
 
 **Fix.** None. A search of the whole text was built first, and froze random seeds ([4925](4925-main-guard-freezes-settings.md)). Comparing two fresh imports would tell the two apart, and was not tried.
 

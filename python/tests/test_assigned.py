@@ -63,11 +63,26 @@ def test_what_a_jobs_own_import_sets_is_left_alone(tmp_path, more):
     assert len({*map(int, both(tmp_path, "import sys\nsys.argv.append('-v')\nfrom mine import fn"))}) == 2
 
 
+def test_a_job_draws_its_own_seed_through_a_helper_module(tmp_path):
+    (tmp_path / "home").mkdir()
+    (tmp_path / "home/seeds.py").write_text("import secrets\ndef fresh(): return secrets.randbits(64)")
+    module = "import sys, pkg, seeds\nVERBOSE = '-v' in sys.argv\npkg.CUT = seeds.fresh()\nfn = lambda: pkg.CUT"
+    (tmp_path / "home/mine.py").write_text(module)
+    home, first = both(tmp_path, "import sys\nsys.argv.append('run1')\nfrom mine import fn")
+    assert int(home) != int(first)
+
+
+NO_ARGUMENTS = pytest.mark.xfail(reason="4810, 4961: imports have no arguments", raises=AssertionError, strict=True)
+TIGHT = "sys.argv.append('--tight')"
+
+
 @pytest.mark.parametrize(
     ("module", "script"),
     [
-        ("pkg.CUT = 32 if '--tight' in sys.argv else 16", "sys.argv.append('--tight')"),
-        ("def tight(): return '--tight' in sys.argv\npkg.CUT = 16 + 16 * tight()", "sys.argv.append('--tight')"),
+        pytest.param("pkg.CUT = 32 if '--tight' in sys.argv else 16", TIGHT, marks=NO_ARGUMENTS),
+        pytest.param(
+            "def tight(): return '--tight' in sys.argv\npkg.CUT = 16 + 16 * tight()", TIGHT, marks=NO_ARGUMENTS
+        ),
         ("pkg.CUT = 16", "mine.pkg.CUT = 32"),
     ],
 )
@@ -158,7 +173,7 @@ for kind in ROOT.TRandomMixMax, ROOT.TRandomRanluxpp, ROOT.TRandomMT64, ROOT.TRa
     assert len({number for number in map(float, python(tmp_path, script).split()) if number > 1e-12}) == 20
 
 
-@pytest.mark.xfail(reason="4961: no class is looked into for the arguments", raises=AssertionError, strict=True)
+@NO_ARGUMENTS
 def test_a_setting_that_an_import_makes_from_the_arguments_through_a_class_is_sent(tmp_path):
     (tmp_path / "home").mkdir()
     module = "class Options:\n    def __init__(self): self.cut = len(sys.argv)\npkg.CUT = Options().cut"

@@ -27,9 +27,6 @@ _STAYS_HOME = re.compile(
 )
 _SETTER = re.compile(r"set|use|config|update|enable|disable", re.IGNORECASE)
 READ_ARGUMENTS = ("argv", "parse_args", "parse_known_args")
-_OF_THE_PROCESS = re.compile(
-    r"u?random|\w*rand(bits|int|range)|default_rng|SeedSequence|secrets|uuid4|getpid|time(_ns)?"
-)
 _MOST_CHARACTERS = 1 << 16
 
 
@@ -147,28 +144,6 @@ def _has_no_secret(setting: Setting, spelled: str) -> bool:
     return not texts
 
 
-@functools.lru_cache(4096)
-def _words_of_import(text: str) -> set[str]:
-    """Return the names at a module's top and in the functions named there, but not under a test of __name__."""
-    words: list[tuple[str, frozenset[str]]] = []
-    with suppress(SyntaxError, RecursionError), warnings.catch_warnings(action="ignore"):
-        run = (s for s in ast.parse(text).body if not (isinstance(s, ast.If) and "__name__" in ast.unparse(s.test)))
-        nodes = (pair for statement in run for pair in _nodes(statement))
-        words = [(getattr(node, "attr", getattr(node, "id", "")), within) for node, within in nodes]
-    top = {word for word, within in words if not within}
-    return {word for word, within in words if within <= top}
-
-
-def _repeated_by_imports(texts: list[tuple[str, dict[str, Any]]], sent: set[str]) -> set[str]:
-    """Return the modules whose settings a job makes for itself. Its imports have its variables, but no arguments."""
-    by_name = {names["__name__"]: text for text, names in texts if names.get("__name__") in sent}
-    words = {name: _words_of_import(text) for name, text in by_name.items()}
-    if len(sys.argv) < 2 or all(some.isdisjoint(READ_ARGUMENTS) for some in words.values()):
-        return set(by_name)
-    drawing = {name for name, some in words.items() if any(map(_OF_THE_PROCESS.fullmatch, some))}
-    return drawing | {name for name, text in by_name.items() if re.search(r"\b(environ|getenv)\b", text)}
-
-
 def made(own: dict[str, ModuleType], reach: Reach) -> list[Setting]:
     """Read at home the settings of the packages that sent code uses. It imports nothing."""
     used = reach.packages - _OF_ONE_PROCESS - {"__main__", *(name.partition(".")[0] for name in own)}
@@ -179,7 +154,7 @@ def made(own: dict[str, ModuleType], reach: Reach) -> list[Setting]:
     for (imported, _), names in sources:
         imports.setdefault(id(names), {}).update(imported)
     found: list[list[Setting]] = []  # each statement's go together or not at all
-    repeated = _repeated_by_imports(texts, own.keys() & reach.modules)
+    repeated = own.keys() & reach.modules  # a job's imports make these settings anew, and one may be a seed
     for change, names in ((change, names) for (_, changes), names in sources for change in changes):
         if not change.within and names.get("__name__") in repeated:
             continue
