@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -120,6 +121,13 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 		}
 	}
 	if removing && target.Role == api.Role_ROLE_ORIGIN && s.MayRemoveOrigin != nil {
+		// A leader that is new, or was paused, has not heard the origins that run. One is down only if it stays silent from now on.
+		asked, silence := time.Now(), Silence(state.Directory)
+		if err := s.awaitNone(ctx, func(n *api.NodeState) bool {
+			return n.Node.Role == api.Role_ROLE_ORIGIN && !n.Up && time.Since(asked) < silence
+		}); err != nil {
+			return nil, unavailable(err)
+		}
 		if err := s.MayRemoveOrigin(ctx, s.Nodes(), req.Name); err != nil {
 			return nil, err
 		}

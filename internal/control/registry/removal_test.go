@@ -130,3 +130,22 @@ func TestAStoreStaysIfAnotherIsDrainedWhileItsCopiesAreCounted(t *testing.T) {
 		t.Errorf("the removal gave %v, and left %v", err, g.Directory().Nodes)
 	}
 }
+
+// Bug 4972. This leader, like a new one, has heard from neither origin.
+func TestAnUnheardOriginHasTimeToReportBeforeItIsRemovedAsDown(t *testing.T) {
+	t.Parallel()
+	g := nodetest.New(t, nil)
+	for _, name := range []string{"a", "b"} {
+		g.Join(&api.Node{Name: name, Role: api.Role_ROLE_ORIGIN}, "")
+	}
+	asked := time.Now()
+	g.Registry.MayRemoveOrigin = func(context.Context, []*api.NodeState, string) error {
+		if waited := time.Since(asked); waited < registry.Silence(g.Directory()) {
+			return fmt.Errorf("it was judged after only %v", waited)
+		}
+		return nil
+	}
+	if _, err := g.Registry.SetNodeState(t.Context(), removal("a")); err != nil || g.Directory().Node("a") != nil {
+		t.Errorf("it is still there: %v", err)
+	}
+}
