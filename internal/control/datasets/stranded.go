@@ -27,6 +27,9 @@ import (
 // strandedHold is how long a check waits for a search before it says that one is under way.
 const strandedHold = 2 * time.Second
 
+// removalPatience is how long a search is kept for a removal that has no verdict yet, and so will ask again.
+const removalPatience = 5 * strandedHold
+
 const stillLooking = "the leader is still looking for files that are only at the origins "
 
 // A strandedSearch looks for a file of a dataset that only origins that are down or draining have.
@@ -50,6 +53,7 @@ type Stranded struct {
 	mu           sync.Mutex
 	newest, last *strandedSearch // last is the one before it, if that was about the same origins
 	leading      context.Context // nil while this member does not lead
+	awaitedUntil time.Time       // by a removal
 	running      sync.WaitGroup
 }
 
@@ -118,8 +122,19 @@ func (s *Stranded) MayRemove(ctx context.Context, nodes []*api.NodeState, name s
 	}
 	leaver := proto.CloneOf(nodes[i])
 	leaver.Node.Draining = true
+	s.awaitUntil(time.Now().Add(removalPatience))
 	problem := s.Problem(ctx, slices.Replace(slices.Clone(nodes), i, i+1, leaver))
-	return s.verdict(problem, name, func(last *strandedSearch) string { return s.presentProblem(ctx, last) })
+	err := s.verdict(problem, name, func(last *strandedSearch) string { return s.presentProblem(ctx, last) })
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		s.awaitUntil(time.Time{})
+	}
+	return err
+}
+
+func (s *Stranded) awaitUntil(t time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.awaitedUntil = t
 }
 
 // verdict lets a check that has passed stand for a search that is still running, since that may take hours.
@@ -139,15 +154,23 @@ func (s *Stranded) verdict(problem, name string, since func(*strandedSearch) str
 	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s. Drain %s and wait for `tess grid --check` to pass, or to give such files up, stop it first", problem, name))
 }
 
+// dropOutdated ends a search that is about other origins. The caller holds s.mu.
+func (s *Stranded) dropOutdated(wanted *strandedSearch) {
+	if wanted.leaving == "" && time.Now().Before(s.awaitedUntil) { // only the removal sees an undrained origin as leaving
+		return
+	}
+	if s.newest != nil && (s.newest.leaving != wanted.leaving || !slices.Equal(api.Addresses(s.newest.staying), api.Addresses(wanted.staying))) {
+		s.newest.abandon()
+		s.newest, s.last = nil, nil
+	}
+}
+
 // searchFor starts a search, unless a recent one was about the same origins. It returns the one to report.
 func (s *Stranded) searchFor(wanted *strandedSearch) *strandedSearch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lease := s.Service.Front.Directory().Lease()
-	if s.newest != nil && (s.newest.leaving != wanted.leaving || !slices.Equal(api.Addresses(s.newest.staying), api.Addresses(wanted.staying))) {
-		s.newest.abandon()
-		s.newest, s.last = nil, nil
-	}
+	s.dropOutdated(wanted)
 	if s.newest != nil && !s.newest.ended.IsZero() && time.Since(s.newest.ended) > lease/4 {
 		s.newest, s.last, wanted.alike = nil, s.newest, s.newest.alike
 	}

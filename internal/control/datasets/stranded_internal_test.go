@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestARemovalTakesTheWordOfTheLastSearchWhileTheNextRuns(t *testing.T) {
@@ -91,4 +92,21 @@ func TestADrainingOriginIsAskedAgainOnlyWhileItsCopyDiffers(t *testing.T) {
 	if got := h.unasked(origins, &api.File{Id: 1}, catalog.Past{}); len(got) != 1 || got[0] != origins[0] {
 		t.Errorf("it asks %v", got)
 	}
+}
+
+// Bug 4973.
+func TestALookAtTheGridSparesTheSearchThatARemovalWaitsFor(t *testing.T) {
+	spared := func(awaitedUntil time.Time, leaving string) bool {
+		s := &Stranded{newest: &strandedSearch{leaving: "a (draining)", abandon: func() {}}, awaitedUntil: awaitedUntil}
+		s.dropOutdated(&strandedSearch{leaving: leaving})
+		return s.newest != nil
+	}
+	later := time.Now().Add(time.Hour)
+	if !spared(later, "") {
+		t.Error("a look ends it")
+	}
+	if spared(time.Time{}, "") {
+		t.Error("it goes on though nobody waits")
+	}
+	bugtest.Shows(t, !spared(later, "b (down)"), "4973: a look ends a removal's search while another origin is down or draining", "it was spared")
 }
