@@ -104,3 +104,18 @@ func TestOnlyAJobThatIsExpectedToEndLastLeavesAStockEarly(t *testing.T) {
 		t.Errorf("the long job is set aside: %v; the others: %v", long, usual)
 	}
 }
+
+// Bug 4981.
+func TestAJobThatGoesFirstIsStockedWhileItWaits(t *testing.T) {
+	g, _, _ := stockedRig(t)
+	g.submit(Task{User: "u"}, untried(2, 1)...)
+	g.match()
+	task := g.submit(Task{User: "v"}, untried(1, 1)...)
+	g.letPass(2)
+	if len(g.state.Window) != 1 || !g.state.Window[0].Express {
+		t.Fatal("the last job should be waiting, and go first")
+	}
+	if all := slices.Concat(g.Stocks().List("a"), g.Stocks().List("b")); len(all) != 1 || all[0].Task != task {
+		t.Errorf("the stocks have %v", all)
+	}
+}
