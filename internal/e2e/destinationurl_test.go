@@ -340,3 +340,16 @@ func TestAMoveSeesEveryFileOfACopyOfOnlyCopies(t *testing.T) {
 	err := g.moveTo(t.Context(), next)
 	bugtest.Shows(t, err == nil, "4953: with the old place out of sight, only a sample of the files is looked for", err)
 }
+
+func TestADeadStoreIsTakenOffADiskFromWhichAnOwnerHasDeleted(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 3)
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	g.submit("echo >o", "--wait", "--deliver", "disk:skim", "--drop-copies")
+	must(0, os.RemoveAll(g.disk+"/skim/0"))
+	g.Kill("store-0")
+	layout := must(g.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetLayout()
+	layout.Destinations[0].Stores = []string{"store-1"}
+	_, err := g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout})
+	bugtest.Shows(t, err != nil, "4970: a dead store cannot show that its disk was the same", err)
+}
