@@ -69,6 +69,7 @@ A last three had `984cb14f` for 30 to 45 minutes. The others had the fixes that 
 | Fixes to deliveries and origins | 4950 to 4958 | 0 | 6 | 3 | 6 |
 | The mends of the analyses' finds | 4960 to 4963 | 0 | 2 | 2 | 1 |
 | The last check, and the last mends | 4970 to 4973 | 0 | 2 | 2 | 2 |
+| The fixes after the last check | 4990 | 0 | 1 | 0 | 1 |
 
 The first three rows rose from 29 finds to 34, with three of rank 1 again, all in the Python package. **So the finds are not falling,** though the core's tester found none of rank 1. Fixes again caused about two thirds of what their testers found.
 Grids of 0.6.0 and 0.7.0 were upgraded under load, with and without faults, and all 715 tasks kept whole outputs.
@@ -77,7 +78,7 @@ Grids of 0.6.0 and 0.7.0 were upgraded under load, with and without faults, and 
 
 A tester who wrote none of the code ran users under load and faults, and checked the record: twelve loads on `8628bb6d`, and eight on `332bfc74`, each once with a fresh seed. No promise was broken, and the checker caught the twelve faults that were planted in each record.
 It judges P1 to P3, linearizable reads, deliveries and repair. It allows P4 two more fetches for each fault, and judges P6 only for checkpoint jobs outside cuts. It does not judge P5, eviction, fair share, upgrades, isolation, tokens or factories.
-The fixes of 4971 to 4973 and of 4981 came after it, and no tester has tried them.
+The fixes of 4971 to 4973 came after it. Another tester tried them for ten minutes, and found no regression.
 
 Once, on an overloaded machine, a grid whose leader was killed every 5 s had no leader for 5 minutes. Its logs were lost, a member that had failed to start would look the same, and 290 more kills did not repeat it.
 

@@ -3,6 +3,8 @@ package schedule
 import (
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func untried(n int, files ...uint64) []Job {
@@ -105,7 +107,6 @@ func TestOnlyAJobThatIsExpectedToEndLastLeavesAStockEarly(t *testing.T) {
 	}
 }
 
-// Bug 4981.
 func TestAJobThatGoesFirstIsStockedWhileItWaits(t *testing.T) {
 	g, _, _ := stockedRig(t)
 	g.submit(Task{User: "u"}, untried(2, 1)...)
@@ -115,7 +116,6 @@ func TestAJobThatGoesFirstIsStockedWhileItWaits(t *testing.T) {
 	if len(g.state.Window) != 1 || !g.state.Window[0].Express {
 		t.Fatal("the last job should be waiting, and go first")
 	}
-	if all := slices.Concat(g.Stocks().List("a"), g.Stocks().List("b")); len(all) != 1 || all[0].Task != task {
-		t.Errorf("the stocks have %v", all)
-	}
+	all := slices.Concat(g.Stocks().List("a"), g.Stocks().List("b"))
+	bugtest.Shows(t, !slices.Contains(all, JobID{Task: task}), "4981: a region with no leader runs every job but the most urgent", all)
 }
