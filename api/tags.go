@@ -10,16 +10,14 @@ const (
 	ArchTag      = "arch="     // followed by a CPU architecture as Go names it
 	CVMFSTag     = "cvmfs="    // followed by the name of a repository that the machine has
 	ApptainerTag = "apptainer" // it can run a job in an image
-	// EntriesTag is on the machines whose pilots know Program.entries and Program.stay_up.
-	EntriesTag = ownTag + "entries"
-	// PacksTag is on those that can unpack a tree that is stored by content.
-	PacksTag = ownTag + "packs"
-	// SafeguardsTag is on those of release 0.6 and later. A task that an older pilot would run differently asks for it.
+	// Every pilot of release 0.8 or later has these five. Stored tasks ask for them.
+	EntriesTag    = ownTag + "entries"
+	PacksTag      = ownTag + "packs"
 	SafeguardsTag = ownTag + "safeguards"
-	// NightsTag is likewise on those of release 0.7 and later.
-	NightsTag = ownTag + "nights"
-	// MendedTag is likewise on those of the releases after 0.7.
-	MendedTag = ownTag + "mended"
+	NightsTag     = ownTag + "nights"
+	MendedTag     = ownTag + "mended"
+	// RuledTag is on the pilots of release 0.9 and later. A task that one of 0.8 would run differently asks for it.
+	RuledTag = ownTag + "ruled"
 	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"
 	// FuseTag is on those whose files can fetch what is read. The others copy the inputs of STREAM_AS_FILE whole.
@@ -31,7 +29,9 @@ const (
 )
 
 // BuildTags are on every pilot of this build, whatever its machine.
-func BuildTags() []string { return []string{EntriesTag, PacksTag, SafeguardsTag, NightsTag, MendedTag} }
+func BuildTags() []string {
+	return []string{EntriesTag, PacksTag, SafeguardsTag, NightsTag, MendedTag, RuledTag}
+}
 
 // IsBuildTag reports whether a tag is one of those.
 func IsBuildTag(tag string) bool { return slices.Contains(BuildTags(), tag) }
@@ -59,5 +59,5 @@ func TagOutlasts(tag string, others []string) bool {
 			return !slices.ContainsFunc(others, func(other string) bool { return strings.HasPrefix(other, oneOf) })
 		}
 	}
-	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SafeguardsTag, NightsTag, MendedTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
+	return !slices.Contains(others, tag) && (IsBuildTag(tag) || tag == ApptainerTag || tag == SoftwareTag || strings.HasPrefix(tag, CVMFSTag))
 }

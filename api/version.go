@@ -4,13 +4,22 @@ import (
 	"errors"
 	"runtime/debug"
 	"slices"
+	"strings"
+
+	"golang.org/x/mod/semver"
 )
 
 // Release is the number of the release that this build is, or leads up to.
-const Release = "0.8.0"
+const Release = "0.9.0"
 
 // OldestPeer is the oldest release whose servers, pilots and clients may run beside this one's.
-const OldestPeer = "0.6.0"
+const OldestPeer = "0.8.0"
+
+// IsTooOld reports whether what Version gave a server is that of a release before OldestPeer.
+func IsTooOld(version string) bool {
+	release, _, _ := strings.Cut(version, " ")
+	return release != "" && semver.Compare("v"+release, "v"+OldestPeer) < 0
+}
 
 // TooOld is the refusal of what is older.
 func TooOld(what string) error {
@@ -18,7 +27,7 @@ func TooOld(what string) error {
 }
 
 // Vocabulary is the last addition to the matchmakers' log that this build knows. Package queue names them.
-const Vocabulary = 10
+const Vocabulary = 11
 
 // Version is the release and, if the build recorded it, the commit.
 func Version() string {

@@ -129,7 +129,7 @@ func (c *Client) client(token string, patience time.Duration) *Client {
 	c.Outputs = api.NewOutputsClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
-	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), heeding(api.NewOutputsClient(web, url)), connect.UnaryInterceptorFunc(c.notingUnkept))
+	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), connect.UnaryInterceptorFunc(c.notingUnkept))
 	c.Admin, c.Releases = api.NewAdminClient(web, url, fenced, option), api.NewReleasesClient(web, url, fenced, option)
 	return c
 }
@@ -139,7 +139,7 @@ func (c *Client) Connect() (*http.Client, string, connect.ClientOption) {
 	web := dial.WithToken(c.matchmakers, func() string { return c.token })
 	return web, dial.MatchmakerURL,
 		connect.WithClientOptions(
-			connect.WithInterceptors(connect.UnaryInterceptorFunc(takingTurns), retrying(c.patience), c.refusingOldGrids(api.NewTasksClient(web, dial.MatchmakerURL))),
+			connect.WithInterceptors(connect.UnaryInterceptorFunc(takingTurns), retrying(c.patience), c.refusingOldGrids(api.NewSecretsClient(web, dial.MatchmakerURL))),
 			connect.WithAcceptCompression("gzip", nil, nil), // it costs the leader more than it saves
 		)
 }

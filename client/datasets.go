@@ -40,9 +40,6 @@ func (c *Client) WithMeta(meta map[string]string) *Client {
 func (c *Client) add(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
 	req.ExpectFiles, req.Group = c.expectFiles, c.group
 	req.Meta = c.meta
-	if err := c.checkHeeded(ctx, req); err != nil {
-		return nil, err
-	}
 	return c.Datasets.AddDataset(ctx, req)
 }
 

@@ -10,7 +10,7 @@ import (
 
 // refusingOldGrids asks once, before the first request that changes anything, for a call that came with api.OldestPeer.
 // An older leader would accept such a request without the parts that it does not know.
-func (s *connections) refusingOldGrids(tasks api.TasksClient) connect.UnaryInterceptorFunc {
+func (s *connections) refusingOldGrids(secrets api.SecretsClient) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 			switch r := req.Any().(type) {
@@ -19,7 +19,7 @@ func (s *connections) refusingOldGrids(tasks api.TasksClient) connect.UnaryInter
 				if token, ok := r.(*api.IssueTokenRequest); s.recent.Load() || ok && token.GetOnlyUser() == "" {
 					break
 				}
-				if _, err := tasks.Recall(ctx, new(api.RecallRequest)); connect.CodeOf(err) == connect.CodeUnimplemented {
+				if _, err := secrets.GetPathKey(ctx, new(api.GetPathKeyRequest)); connect.CodeOf(err) == connect.CodeUnimplemented {
 					return nil, connect.NewWireError(connect.CodeFailedPrecondition, api.TooOld("the grid"))
 				} else if err != nil {
 					return nil, err

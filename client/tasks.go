@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/cmdline"
-	"example.org/tess/internal/syntax/novelty"
 )
 
 // States of tasks and jobs. A task whose jobs have all committed, but for those that it may skip, is Done.
@@ -72,9 +70,6 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
 	local, err := gather(s.Send, s.Image)
-	if err == nil {
-		err = c.checkHeeded(ctx, s.Spec)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,11 +78,6 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
 	if p := spec.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
-	}
-	if (novelty.WantsGPUs(spec) || spec.GetProgram().NeedsNights()) && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
-		// A leader of release 0.6 would give the task to a pilot that does not know the option.
-		spec.Needs = cmp.Or(spec.GetNeeds(), &api.Needs{})
-		spec.Needs.Tags = append(spec.Needs.Tags, api.NightsTag)
 	}
 	freeJobs(spec)
 	mentions, err := local.bundle.mentions(ctx, spec)
@@ -134,9 +124,6 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 // Plan says what Submit would do, and sends nothing.
 func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, error) {
 	local, err := gather(s.Send, s.Image)
-	if err == nil {
-		err = c.checkHeeded(ctx, s.Spec)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -168,9 +155,6 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	intent, err := intentOf(ctx, req.GetKey(), req, send, image)
-	if err == nil {
-		err = c.checkHeeded(ctx, req)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -246,9 +230,6 @@ func (c *Client) gatherMerge(ctx context.Context, req *api.MergeRequest, send []
 // For a retry, send is laid over the files that were sent, and over those of the caller's merges that wait for the task.
 // A file with no Name replaces what was sent from its path, or else the one that the end of its path names, and is refused if that is unclear.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
-	if err := c.checkHeeded(ctx, req); err != nil {
-		return nil, err
-	}
 	req = proto.CloneOf(req)
 	if len(send) == 0 {
 		return c.control(ctx, req)

@@ -21,7 +21,7 @@ import (
 )
 
 // The commits whose stored state every later build must open. The servers of the last may also run beside this build's.
-const release04, release05, release06, release07 = "5283ddd", "dfe7d0b", "e196230a", "5851f63e"
+const release04, release05, release06, release07, release08 = "5283ddd", "dfe7d0b", "e196230a", "5851f63e", "ad5bc51c"
 
 // buildRelease builds one from the repository's history, since a stored grid's certificates would expire.
 func buildRelease(t *testing.T, commit string) string {
@@ -96,6 +96,7 @@ func TestUpgradeFromRelease04(t *testing.T) { testUpgrade(t, release04) }
 func TestUpgradeFromRelease05(t *testing.T) { testUpgrade(t, release05) }
 func TestUpgradeFromRelease06(t *testing.T) { testUpgrade(t, release06) }
 func TestUpgradeFromRelease07(t *testing.T) { testUpgrade(t, release07) }
+func TestUpgradeFromRelease08(t *testing.T) { testUpgrade(t, release08) }
 
 func testUpgrade(t *testing.T, commit string) {
 	t.Parallel()
@@ -172,14 +173,14 @@ func testUpgrade(t *testing.T, commit string) {
 		refuses(t, now, "nightly is a robot", "admin", "token", "issue", "user", "nightly")
 	})
 
-	t.Run("its backups are restored", func(t *testing.T) { testOldBackups(t, old, commit == release07) })
+	t.Run("its backups are restored", func(t *testing.T) { testOldBackups(t, old, commit == release07 || commit == release08) })
 
 	if commit == release05 {
 		t.Run("chains that wait through it mean what they meant", func(t *testing.T) { testWaitingChains(t, old) })
 	}
 
-	if before06 {
-		t.Run("its servers, pilots and clients are refused", func(t *testing.T) { testOldPeers(t, old) })
+	if commit != release08 {
+		t.Run("its servers, pilots and clients are refused", func(t *testing.T) { testOldPeers(t, old, before06) })
 		return
 	}
 
@@ -259,19 +260,23 @@ func testWaitingChains(t *testing.T, program string) {
 	}
 }
 
-func testOldPeers(t *testing.T, old string) {
+func testOldPeers(t *testing.T, old string, before06 bool) {
 	t.Parallel()
-	const cause = "of a release before 0.6.0"
+	const cause = "of a release before 0.8.0"
 	g, program := foundLegacy(t, old), gridtest.Build(t)
 	refuses(t, g.Using(program), "the grid is "+cause, "submit", "--", "true")
-	refuses(t, g.Using(program), "the grid is "+cause, "grid", "--check")
+	if before06 {
+		refuses(t, g.Using(program), "the grid is "+cause, "grid", "--check")
+	}
 	for _, p := range g.Processes() {
 		g.Kill(p.Name)
 	}
 
 	now := gridtest.Open(t, g.Dir, g.shape, program)
 	now.Run("submit", "--wait", "--", "true")
-	refuses(t, now.Using(old), "this tess is "+cause, "submit", "--", "true")
+	if before06 { // later commands say nothing that this release would misread
+		refuses(t, now.Using(old), "this tess is "+cause, "submit", "--", "true")
+	}
 	// An old origin drops the error with which it is put out, and only exits.
 	for role, want := range map[string]string{"pilot": cause, "cache": cause, "relay": cause, "origin": "", "matchmaker": "upgrade tess"} {
 		p := now.Process(named(now, role)[0])

@@ -12,16 +12,12 @@ import (
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-func TestPromisesHoldWhileAGridIsUpgraded(t *testing.T) { upgradeUnderLoad(t, release06) }
-
-func TestPromisesHoldWhileAGridOf07IsUpgraded(t *testing.T) { upgradeUnderLoad(t, release07) }
-
 // Each node in turn is upgraded, the moment that the check passes. Some users keep the last release's program, and others
 // have this one from the start. Some divisible jobs run all the while, and others are held halfway.
-func upgradeUnderLoad(t *testing.T, release string) {
+func TestPromisesHoldWhileAGridIsUpgraded(t *testing.T) {
 	onlyInTheLongCheck(t)
 	const jobs, steps = 2, 12
-	old, dir, shape := buildRelease(t, release), t.TempDir(), roomyShape()
+	old, dir, shape := buildRelease(t, release08), t.TempDir(), roomyShape()
 	shape.Archive, shape.Mounts = t.TempDir(), []string{t.TempDir()}
 	t.Cleanup(func() { _ = localgrid.Down(dir) })
 	for _, args := range [][]string{{"up", "--detach"}, {"down"}} {

@@ -211,7 +211,7 @@ type Command_Gone struct {
 }
 
 type Command_Dispute struct {
-	Dispute *Dispute `protobuf:"bytes,9,opt,name=dispute,proto3,oneof"` // needs queue.Mended
+	Dispute *Dispute `protobuf:"bytes,9,opt,name=dispute,proto3,oneof"`
 }
 
 type Command_Warm struct {

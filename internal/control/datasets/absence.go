@@ -12,7 +12,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/data/content"
@@ -127,8 +126,6 @@ func (svc *Service) ForgetFiles(ctx context.Context, req *api.ForgetFilesRequest
 		return nil, err
 	case origin.GetRole() != api.Role_ROLE_ORIGIN:
 		return nil, record.Refuse(record.ErrNotFound, "there is no origin %q: see `tess grid`", req.GetOrigin())
-	case !svc.Front.Known(queue.Nights):
-		return nil, frontend.ErrUpgrading
 	}
 	gone, err := svc.unlisted(ctx, origin, top)
 	if err != nil {

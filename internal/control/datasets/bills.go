@@ -13,9 +13,6 @@ import (
 )
 
 func (svc *Service) bill(ctx context.Context, b *queue.Bill) error {
-	if !svc.Front.Known(queue.Mended) {
-		return nil
-	}
 	b.User = auth.Caller(ctx).GetName()
 	_, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Bill{Bill: b}})
 	return err
@@ -24,7 +21,7 @@ func (svc *Service) bill(ctx context.Context, b *queue.Bill) error {
 // BillGroup makes the caller's uploads count for their first group, as their outputs do. It refuses if that has reached its quota.
 func (svc *Service) BillGroup(ctx context.Context, objects ...string) error {
 	groups := auth.Caller(ctx).GetGroups()
-	if len(groups) == 0 || !svc.Front.Known(queue.Mended) {
+	if len(groups) == 0 {
 		return nil
 	}
 	if err := svc.LogQuotas(ctx); err != nil { // one may just have been set

@@ -62,9 +62,6 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if len(req.GetMeta()) > 0 && !svc.Front.Known(queue.Nights) {
-		return nil, frontend.ErrUpgrading
-	}
 	req.Key = cmp.Or(req.GetKey(), rand.Text())
 	l := &Listing{Seal: seal}
 	switch {

@@ -10,7 +10,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
 
@@ -22,7 +21,7 @@ func (svc *Service) noteDispute(ctx context.Context, d *catalog.Dispute) bool {
 		svc.disputed.Store(its, d)
 	}
 	stands, err := frontend.Read(ctx, svc.Front, d.Stands)
-	if err == nil && stands == d.GetOver() && svc.Front.Known(queue.Mended) {
+	if err == nil && stands == d.GetOver() {
 		_, err = svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Dispute{Dispute: d}})
 	}
 	svc.Front.Note(ctx, "log that a file's copies differ", err)

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -44,9 +43,6 @@ func (ls *lister) listRucio(ctx context.Context, typed []string) ([]*api.File, e
 	files, err := joinReplicas(origins, answers)
 	if err != nil {
 		return nil, cmp.Or(append(failures, err)...) // an origin that has failed may have had the rest
-	}
-	if !ls.Front.Known(queue.Mended) {
-		dropPathsAt(files)
 	}
 	count := len(files)
 	if files, err = ls.listTrusted(files); err == nil && len(files) < count {

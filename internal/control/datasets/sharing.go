@@ -12,7 +12,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
 )
@@ -60,14 +59,9 @@ func (svc *Service) beginSeal(ctx context.Context, r pebble.Reader, req *api.Add
 	if req.GetPrivate() && (req.GetGroup() != "" || standing.GetGroup() != "" || len(standing.GetSharedWith()) > 0) {
 		return nil, record.Refuse(record.ErrDenied, "a group reads every new version of %s, so this one cannot be private: choose another name", req.GetName())
 	}
-	seal := &catalog.Seal{Admin: caller.GetAdmin()}
-	if svc.Front.Known(queue.Nights) {
-		seal.Group, seal.Extends, seal.Glob = req.GetGroup(), req.GetExtends(), req.GetGlob()
-		if slices.Contains(caller.GetGroups(), standing.GetGroup()) {
-			seal.MemberOf = []string{standing.GetGroup()}
-		}
-	} else if req.GetGroup() != "" || req.GetExtends() != 0 || len(req.GetFromTasks()) > 1 || standing.GetGroup() != "" {
-		return nil, frontend.ErrUpgrading
+	seal := &catalog.Seal{Admin: caller.GetAdmin(), Group: req.GetGroup(), Extends: req.GetExtends(), Glob: req.GetGlob()}
+	if slices.Contains(caller.GetGroups(), standing.GetGroup()) {
+		seal.MemberOf = []string{standing.GetGroup()}
 	}
 	seal.VersionFloor, err = catalog.VersionFloor(r)
 	return seal, err
@@ -134,8 +128,6 @@ func (svc *Service) ShareDataset(ctx context.Context, req *api.ShareDatasetReque
 		return nil, err
 	} else if err := checkGroups(slices.Concat(req.GetWith(), req.GetWithout())...); err != nil {
 		return nil, err
-	} else if !svc.Front.Known(queue.Nights) {
-		return nil, frontend.ErrUpgrading
 	}
 	if len(req.GetWithout()) > 0 || req.GetGroup() != "" {
 		if err := svc.awaitWithdrawing(ctx); err != nil {

@@ -8,7 +8,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
 
@@ -62,9 +61,6 @@ func PickRegion(directory *api.Directory, region string) (string, error) {
 
 // WarmDataset implements api.DatasetsHandler.
 func (svc *Service) WarmDataset(ctx context.Context, req *api.WarmDatasetRequest) (*api.Dataset, error) {
-	if !svc.Front.Known(queue.Nights) {
-		return nil, frontend.ErrUpgrading
-	}
 	h, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (*catalog.Header, error) { return Find(ctx, r, req.GetName()) })
 	if err != nil {
 		return nil, err

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/results"
 )
@@ -149,7 +148,7 @@ func (f *flow) read(r pebble.Reader) error {
 	switch left := int(s.GetCommitted()) - int(all[i].GetJobs()) - len(f.taken); {
 	case s.GetCommitted() > 0 && (!all[i].GetClaimed() || cmp.Or(all[i].GetUrl(), f.url) != f.url):
 		f.alone(f.claim, func() { f.advance.Claimed = true })
-	case all[i].GetClaimed() && all[i].GetUrl() == "" && f.url != "" && f.p.Front.Known(queue.Mended): // release 0.7 has begun it
+	case all[i].GetClaimed() && all[i].GetUrl() == "" && f.url != "": // release 0.7 has begun it
 		f.alone(func() error { return nil }, func() { f.advance.Claimed = true })
 	case left > 0 && f.refused < mostRefused:
 		return f.take(chain, min(left, f.window()-f.loads))
@@ -204,9 +203,6 @@ func (f *flow) take(chain queue.Chain, wanted int) error {
 			return false, err
 		}
 		if job.History.GetRemoved() && !job.Plan.GetIntermediate() {
-			if !f.p.Front.Known(queue.Mended) {
-				return false, frontend.ErrUpgrading
-			}
 			f.advance.Removed++
 		}
 		f.taken[number], f.cursor, wanted = true, number+1, wanted-1
@@ -289,10 +285,8 @@ func (f *flow) rest(why error) {
 func (f *flow) takeAdvance() *queue.Advance {
 	a := f.advance
 	a.Task, a.Number, f.advance = f.GetTask(), f.GetNumber(), &queue.Advance{Retries: a.GetRetries()}
-	if f.p.Front.Known(queue.Mended) {
-		a.Url = f.url
-	}
-	if to := f.destination(); f.GetDropCopies() && f.p.mayDrop(to) {
+	a.Url = f.url
+	if to := f.destination(); f.GetDropCopies() && to.GetDurable() {
 		a.Region = to.GetRegion()
 	} else {
 		a.Jobs, a.ReadBack = append(a.Jobs, a.ReadBack...), nil

@@ -120,11 +120,8 @@ func (svc *Service) LogQuotas(ctx context.Context, count bool) error {
 		logged, err = queue.ReadGroupQuotas(r)
 		return err
 	})
-	switch {
-	case err != nil || maps.Equal(wanted, logged.GetBytes()) && (logged != nil || !count):
+	if err != nil || maps.Equal(wanted, logged.GetBytes()) && (logged != nil || !count) {
 		return err
-	case !svc.Front.Known(queue.Nights):
-		return frontend.ErrUpgrading
 	}
 	_, err = svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_GroupQuotas{GroupQuotas: &queue.GroupQuotas{Bytes: wanted}}})
 	return err

@@ -117,7 +117,7 @@ func (svc *Service) Arrange(ctx context.Context, r pebble.Reader, info *queue.In
 		}
 		return err
 	}
-	asked, d, known := info.GetSpec().GetKeeping(), svc.Front.Directory(), svc.Front.Known(queue.Nights)
+	asked, d := info.GetSpec().GetKeeping(), svc.Front.Directory()
 	if keep := cmp.Or(asked.GetKeepS(), d.GetLayout().GetSettings().GetKeepOutputsS()); keep != 0 {
 		ms, err := keepMs(keep)
 		if err != nil {
@@ -131,8 +131,6 @@ func (svc *Service) Arrange(ctx context.Context, r pebble.Reader, info *queue.In
 		}
 	}
 	switch to := d.Destination(info.GetDelivery().GetDestination()); {
-	case !known && (to != nil || info.GetKeepMs() != 0):
-		return frontend.ErrUpgrading
 	case !asked.GetDropCopies():
 	case to == nil:
 		return invalid("--drop-copies needs --deliver")
@@ -155,24 +153,8 @@ func (svc *Service) CheckRetry(ctx context.Context, r pebble.Reader, task uint64
 	return err
 }
 
-// mayDrop reports whether a destination can have the only copy now. A store of release 0.6 would tell readers that the output is gone.
-func (svc *Service) mayDrop(to *api.Destination) bool {
-	return to.GetDurable() && !slices.ContainsFunc(svc.Front.Receipts.Nodes(), mayBeOldStore)
-}
-
-// mayBeOldStore goes by the log if this leader has no whole report from the store.
-func mayBeOldStore(n *api.NodeState) bool {
-	if n.GetNode().GetRole() != api.Role_ROLE_STORE || n.GetStatus().GetDelivers() {
-		return false
-	}
-	return n.GetStatus().GetHoldings() != "" || n.GetNode().GetVocabulary() < uint32(queue.Nights)
-}
-
 // status is that of a task which the caller may change, and which is no retry.
 func (svc *Service) status(ctx context.Context, task uint64) (*api.TaskStatus, error) {
-	if !svc.Front.Known(queue.Nights) {
-		return nil, frontend.ErrUpgrading
-	}
 	return frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.TaskStatus, error) {
 		p, err := queue.ReadProgress(r, task)
 		switch {
@@ -218,9 +200,6 @@ func (svc *Service) target(caller *api.Claims, req *api.ExportRequest, s *api.Ta
 
 // ListDestinations implements api.OutputsHandler.
 func (svc *Service) ListDestinations(ctx context.Context, _ *api.ListDestinationsRequest) (*api.ListDestinationsResponse, error) {
-	if !svc.Front.Known(queue.Nights) {
-		return nil, frontend.ErrUpgrading
-	}
 	resp := &api.ListDestinationsResponse{}
 	for _, to := range svc.Front.Directory().GetLayout().GetDestinations() {
 		resp.Destinations = append(resp.Destinations, &api.OpenDestination{Name: to.GetName(), Folders: homes(to, auth.Caller(ctx)), Durable: to.GetDurable()})

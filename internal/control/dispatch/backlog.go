@@ -197,7 +197,7 @@ func (b *backlog) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 	b.admitJobSites(task, p.Needs)
 	u := unit(task, p)
 	u.Dataset = p.Job.Plan.GetDataset()
-	if len(u.Avoid) > 0 && b.Known(queue.Nights) {
+	if len(u.Avoid) > 0 {
 		u.ReturnLeases = p.Past().ReturnLeases()
 	}
 	// A new leader may hear the machine that it failed on before the others.

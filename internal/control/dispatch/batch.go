@@ -117,9 +117,7 @@ func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 		bound.Races, bound.RacesFrom = wireID(raced.id).GetAttempt(), a.racesFrom
 	}
 	run := &queue.Run{Attempt: bound, Incarnation: p.id, Resources: api.NewResources(b.Resources)}
-	if r.Known(queue.Nights) {
-		run.Token, run.Personal = p.session.GetId(), stock.OnlyUser(p.session, p.request) != ""
-	}
+	run.Token, run.Personal = p.session.GetId(), stock.OnlyUser(p.session, p.request) != ""
 	r.log(&queue.Op{Bind: run}, func(accepted bool) {
 		if accepted || a.logged {
 			r.metrics.bound.Inc()
@@ -152,10 +150,7 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 		r.sched.Trimmed(a.id, a.end)
 	}
 	if a.cause = retry.CauseOf(report); a.cause != api.Cause_CAUSE_UNSPECIFIED {
-		if r.Known(queue.Nights) {
-			op.Cause = a.cause
-		}
-		op.Unheard = a.cause == api.Cause_CAUSE_LOST && r.Known(queue.Mended)
+		op.Cause, op.Unheard = a.cause, a.cause == api.Cause_CAUSE_LOST
 		if report.GetUsage().GetSaves() > 0 {
 			past := r.past(a)
 			op.Regained = past != nil && past.Regained(report.GetUsage())

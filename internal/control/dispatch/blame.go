@@ -29,7 +29,7 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	}
 	if !a.ending && retry.Doubtful(report) {
 		if past := r.past(a); past != nil {
-			past.Returned = a.returned && r.Known(queue.Nights) // or the log could not count the repeats
+			past.Returned = a.returned
 			return past.Outwaited(past.Judge(report), r.settings.GetMaxWaitS())
 		}
 	}

@@ -7,23 +7,18 @@ import (
 	"example.org/tess/internal/control/retry"
 )
 
-func TestACauseIsLoggedOnceEveryMemberKnowsOfThat(t *testing.T) {
+func TestACauseIsLogged(t *testing.T) {
 	for name, c := range map[string]struct {
-		oldMember    bool
 		report       *api.Report
 		logged, read api.Cause
 	}{
-		"in any words": {false, &api.Report{Cause: api.Cause_CAUSE_STARVED, Reason: "no input"}, api.Cause_CAUSE_STARVED, api.Cause_CAUSE_STARVED},
+		"in any words": {&api.Report{Cause: api.Cause_CAUSE_STARVED, Reason: "no input"}, api.Cause_CAUSE_STARVED, api.Cause_CAUSE_STARVED},
 		"from an old pilot": {
-			false, &api.Report{Reason: "it gave up its slot, to wait in the queue for its input a"}, api.Cause_CAUSE_STARVED, api.Cause_CAUSE_STARVED,
-		},
-		"beside an old member": {
-			true, &api.Report{Cause: api.Cause_CAUSE_STARVED, Reason: "it gave up its slot, to wait in the queue for its input a"}, 0, api.Cause_CAUSE_STARVED,
+			&api.Report{Reason: "it gave up its slot, to wait in the queue for its input a"}, api.Cause_CAUSE_STARVED, api.Cause_CAUSE_STARVED,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := start(t, nil)
-			g.oldMember.Store(c.oldMember)
 			task, p := g.submit(1), g.pilot("p")
 			c.report.Id, c.report.Outcome = p.take().GetId(), api.Outcome_OUTCOME_STOPPED
 			p.tell(c.report)

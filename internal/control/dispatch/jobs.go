@@ -168,10 +168,7 @@ func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 		saved := run.GetAttempt().GetUsage().GetSavedS() > 0 || run.GetAttempt().GetEndStep() > 0
 		a.pilot.over = slices.Insert(a.pilot.over, 0, overAttempt{a.id, queue.Finished(outcome), queue.Finished(outcome) && saved})
 		if outcome == api.Outcome_OUTCOME_STOPPED {
-			last := &queue.Stay{Id: run.GetAttempt().GetId(), Incarnation: a.pilot.id, WallS: a.usage.GetWallS(), SavedS: a.usage.GetSavedS()}
-			if r.Known(queue.Nights) {
-				last.CpuS = a.usage.GetCpuS()
-			}
+			last := &queue.Stay{Id: run.GetAttempt().GetId(), Incarnation: a.pilot.id, WallS: a.usage.GetWallS(), SavedS: a.usage.GetSavedS(), CpuS: a.usage.GetCpuS()}
 			if last.GetSavedS() > 0 || last.GetCpuS() > 0 {
 				r.log(&queue.Op{Stay: last}, nil)
 			}

@@ -224,7 +224,7 @@ func (r *reconciler) isOver(p *pilot, id *api.AttemptID) bool {
 	if _, over := p.findOver(id); over {
 		return true
 	}
-	if !p.doubting && (r.Known(queue.Nights) || !slices.ContainsFunc(mentioned(p.request), func(id schedule.AttemptID) bool { return id.Handout != 0 })) {
+	if !p.doubting {
 		p.doubting = true
 		asked := mentioned(p.request)
 		returns{r}.adoptFrom(p)
@@ -319,7 +319,7 @@ func (r *reconciler) enrol(p *pilot) {
 	if p.site.region != "" && p.site.region != p.region { // its site has moved, and it knows only the old region's caches
 		p.dismissed = true
 	}
-	if !p.dismissed && !p.enrolled && !slices.Contains(req.GetMachine().GetTags(), api.SafeguardsTag) { // it entered under an earlier leader
+	if !p.dismissed && !p.enrolled && !slices.Contains(req.GetMachine().GetTags(), api.MendedTag) { // as every pilot of release 0.8 has
 		p.dismissed = true
 		r.health.Complain(&p.health, api.TooOld("pilot "+p.name).Error(), orphanLeases*r.lease())
 	}

@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"slices"
-
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
@@ -37,7 +35,7 @@ func (r races) start(all []schedule.Race) {
 // rival describes the attempt that would race one that is live, if any may.
 func (r races) rival(id schedule.AttemptID) (u schedule.Job, ok bool) {
 	a := r.attempts[id]
-	if !r.Known(queue.Nights) || !a.logged || a.ending || a.rival != nil || a.displaced || a.trimTo != 0 {
+	if !a.logged || a.ending || a.rival != nil || a.displaced || a.trimTo != 0 {
 		return u, false
 	}
 	j := r.job(id.JobID)
@@ -47,9 +45,6 @@ func (r races) rival(id schedule.AttemptID) (u schedule.Job, ok bool) {
 	piece := j.Piece(id.Piece, a.end)
 	u = r.backlog.waitingUnit(id.Task, piece)
 	u.Next, u.CutFrom = max(u.Next, a.usage.GetNextStep()), u.End
-	if !slices.Contains(u.Needs.Tags, api.NightsTag) { // an older pilot would save over the other's progress
-		u.Needs.Tags = append(slices.Clip(u.Needs.Tags), api.NightsTag)
-	}
 	return u, u.Next < u.End && piece.Past().MayRace()
 }
 
@@ -96,7 +91,7 @@ func (r races) stopDependant(a *attempt) {
 func (r races) shelters(racer, rival *attempt) bool {
 	const longStepLeases = 5
 	m, next := racer.pilot.request.GetMachine(), max(racer.usage.GetNextStep(), racer.racesFrom)
-	return !racer.task.Checkpoints && !m.GetReclaimable() && slices.Contains(m.GetTags(), api.MendedTag) &&
+	return !racer.task.Checkpoints && !m.GetReclaimable() &&
 		next >= rival.usage.GetNextStep() && racer.usage.GetWallS() > longStepLeases*r.lease()*float64(next+1-racer.racesFrom)
 }
 

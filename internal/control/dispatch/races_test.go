@@ -2,7 +2,6 @@ package dispatch_test
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -153,23 +152,6 @@ func (s straggler) expectNoRace(p *pilot) {
 		}
 	}
 	p.sync(&api.SyncRequest{Leaving: true})
-}
-
-func TestNoRacerIsLoggedBesideAMemberOfRelease06(t *testing.T) {
-	g := start(t, &api.Settings{LeaseS: raceLease.Seconds()})
-	g.oldMember.Store(true)
-	s := straggle(g)
-	s.expectNoRace(s.pilotAt("s2", "idle"))
-	g.oldMember.Store(false)
-	s.race()
-}
-
-func TestAPilotOfRelease06RunsNoRacer(t *testing.T) {
-	s := straggle(start(t, &api.Settings{LeaseS: raceLease.Seconds()}))
-	old := s.pilotAt("s2", "old")
-	old.tags = slices.DeleteFunc(old.tags, func(tag string) bool { return tag == api.NightsTag })
-	s.expectNoRace(old)
-	s.race()
 }
 
 func TestARacerThatHasWorkedSavesWhenItsRivalHasGone(t *testing.T) {

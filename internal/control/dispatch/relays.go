@@ -142,7 +142,7 @@ func (s *Service) vet(report *api.Report) {
 			if listed := auth.ListBytes(claimed) - freeListBytes; listed > 0 {
 				stored.ListBytes = listed
 			}
-			if regions := placement.Regions(s.cfg.Node.Directory(), auth.Holders(claimed)...); len(regions) > 0 && s.cfg.Known(queue.Nights) {
+			if regions := placement.Regions(s.cfg.Node.Directory(), auth.Holders(claimed)...); len(regions) > 0 {
 				stored.Regions = regions
 			}
 		} else if queue.Finished(report.GetOutcome()) {

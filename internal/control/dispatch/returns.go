@@ -26,9 +26,6 @@ func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.Return
 	if err != nil {
 		return nil, err
 	}
-	if !s.cfg.Known(queue.Nights) {
-		return nil, unavailable(errOldMember)
-	}
 	// A report whose output lacks a second copy comes back as an upload.
 	asks := make([]*api.Ask, len(req.GetSightings()))
 	for i, sighting := range req.GetSightings() {
@@ -189,7 +186,7 @@ func (r returns) adoption(s *api.Sighting) *queue.Op {
 	if id := attemptID(s.GetReport().GetId()); id.Handout != 0 {
 		if j := r.job(id.JobID); j != nil && cmp.Or(s.GetPilot().GetOnlyUser(), j.Task.Info.GetUser()) == j.Task.Info.GetUser() {
 			op := stock.Adoption(r.dir, r.distrustedTokens(), s, j)
-			op.Adopt.Begun = r.Known(queue.Mended)
+			op.Adopt.Begun = true
 			return op
 		}
 	}

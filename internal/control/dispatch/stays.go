@@ -25,5 +25,5 @@ func (r *reconciler) logStays(p *pilot) {
 }
 
 func (r *reconciler) logStay(p *pilot, id *api.AttemptID, wall, saved float64) {
-	r.log(&queue.Op{Stay: &queue.Stay{Id: id, Incarnation: p.id, WallS: wall, SavedS: saved, Tells: saved > 0 && r.Known(queue.Mended)}}, nil)
+	r.log(&queue.Op{Stay: &queue.Stay{Id: id, Incarnation: p.id, WallS: wall, SavedS: saved, Tells: saved > 0}}, nil)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
@@ -25,13 +24,8 @@ type stocks struct{ *Service }
 // stockedAtOnce bounds the jobs in one command.
 const stockedAtOnce = 20_000
 
-var errOldMember = errors.New("a matchmaker is still of release 0.6")
-
 // List implements api.StocksHandler.
 func (s stocks) List(ctx context.Context, _ *api.ListStockRequest) (*api.Stock, error) {
-	if !s.cfg.Known(queue.Nights) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errOldMember)
-	}
 	region := auth.Caller(ctx).GetRegion()
 	done := s.oneAtATime(ctx)
 	ids, err := ask(ctx, s.Service, func(r *reconciler) []schedule.JobID { return r.stocks.List(region) })

@@ -64,7 +64,7 @@ func (b *backlog) watchStores(nodes []*api.NodeState) {
 // steerOutputs is p's SyncResponse.to_centre. Stores that are cut off from the leader alone still give its pilots receipts, on which nothing could commit.
 func (b *backlog) steerOutputs(p *pilot) *bool {
 	toCentre := slices.Contains(b.toCentre, p.region)
-	if toCentre == p.request.GetToCentre() || b.now < b.graceUntil || !slices.Contains(p.request.GetMachine().GetTags(), api.MendedTag) {
+	if toCentre == p.request.GetToCentre() || b.now < b.graceUntil {
 		return nil
 	}
 	return new(toCentre)

@@ -10,13 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
-	"example.org/tess/internal/syntax/novelty"
 )
 
 const (
@@ -31,22 +28,13 @@ type forwarder struct {
 	transport *http.Transport
 	history   *historyGuard
 	refusals  *connect.ErrorWriter
-	// mayBeOld reports whether a call could be taken by a leader of release 0.6.
-	mayBeOld func(*http.Request) bool
 }
 
-func newForwarder(n *node.Node, log *replica.Replica, members *registry.Machine, known func(uint32) bool) *forwarder {
+func newForwarder(n *node.Node, log *replica.Replica, members *registry.Machine) *forwarder {
 	transport := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, peerSilence)
 	// Or every request that finds no connection yet would dial its own, and a crowd would bury a new leader in handshakes.
 	transport.MaxConnsPerHost = 4
-	mayBeOld := func(r *http.Request) bool {
-		if known(queue.Nights) {
-			return false
-		}
-		_, err := n.Keys.Verify(auth.Control, auth.Bearer(r)) // or anybody could fill this member's memory
-		return err == nil
-	}
-	return &forwarder{log, transport, newHistoryGuard(n, log, members), connect.NewErrorWriter(), mayBeOld}
+	return &forwarder{log, transport, newHistoryGuard(n, log, members), connect.NewErrorWriter()}
 }
 
 func (f *forwarder) leaderOnly(h http.Handler) http.Handler {
@@ -74,12 +62,6 @@ func (f *forwarder) leaderOnly(h http.Handler) http.Handler {
 }
 
 func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, leader string) {
-	if f.mayBeOld(r) {
-		if asked := noveltiesIn(r); asked != "" {
-			_ = f.refusals.Write(w, r, connect.NewError(connect.CodeFailedPrecondition, novelty.Refusal(asked))) // fails only if the caller has gone
-			return
-		}
-	}
 	proxy := &httputil.ReverseProxy{
 		Transport: f.transport,
 		Rewrite: func(p *httputil.ProxyRequest) {

@@ -62,7 +62,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return append(n.MatchmakerAddresses(), m.tail.Ledger().GetSuccession().GetMatchmakers()...)
 	}
 	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
-	cfg.MayDemote = func() bool { return m.registry.State().AllReported(queue.Nights) }
+	cfg.MayDemote = func() bool { return m.registry.State().AllReported(queue.Oldest) }
 	cfg.MayJoin = func(name, address string) bool { return m.registry.State().ListsMatchmaker(name, address) }
 	failed := func(err error) error {
 		if replica.Curable(err) {
@@ -83,13 +83,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	peers.mount(log)
 
 	members := registry.NewService(m.registry, log, m.queue)
-	forward := newForwarder(n, log, m.registry, members.Known)
+	forward := newForwarder(n, log, m.registry)
 	defer forward.transport.CloseIdleConnections()
 	told := &rebuilder{dir: filepath.Join(n.Dir, toldFolder), own: cfg.Dir, lend: log.Lend}
 	_ = os.RemoveAll(told.dir) // what a crash has left only takes room
 	tail := logtail.New(logtail.Config{
-		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue, members.Known),
-		MayPause: func() bool { return members.Known(queue.Mended) }, Rebuild: told.rebuild, Recall: members.Recall,
+		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue),
+		MayPause: func() bool { return true }, Rebuild: told.rebuild, Recall: members.Recall,
 	})
 	defer tail.Close()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {

@@ -115,7 +115,7 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 	if !latest.Whole && !latest.Unwitnessed { // two stores that it lacks may have had more
 		wishes = wishes.Unknown()
 	}
-	lost.Paced, lost.Wishes = latest.Registry.AllReported(queue.Mended), wishes.Since(found.Spent.Wishes)
+	lost.Paced, lost.Wishes = latest.Registry.AllReported(queue.Oldest), wishes.Since(found.Spent.Wishes)
 	return queue.EncodeRestored(founded, lost, rand.Uint64)
 }
 

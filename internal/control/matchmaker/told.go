@@ -150,13 +150,11 @@ func upgradeCommand() replica.Command {
 	return replica.Command{Tag: queue.Tag, Data: queue.EncodeUpgrade()}
 }
 
-// upgrade waits until every member knows the tail, and then shuts out any that does not. One that led would tell what the stores lack.
-func upgrade(log *replica.Replica, q *queue.Queue, known func(uint32) bool) func(context.Context) error {
+// upgrade shuts out members of releases before 0.8. One that led would tell what the stores lack.
+func upgrade(log *replica.Replica, q *queue.Queue) func(context.Context) error {
 	return func(ctx context.Context) error {
-		for tries := 1; q.Needed() < queue.Nights; tries++ {
-			if cmd := upgradeCommand(); known(queue.Nights) {
-				_, _ = log.Propose(ctx, cmd.Tag, cmd.Data) // the loop sees whether it took effect
-			}
+		for tries := 1; q.Needed() < queue.Oldest; tries++ {
+			_, _ = log.Propose(ctx, queue.Tag, queue.EncodeUpgrade()) // the loop sees whether it took effect
 			if err := dial.Pause(ctx, tries, time.Second); err != nil {
 				return err
 			}

@@ -5,12 +5,10 @@ import "slices"
 // A member stops at a command that it does not know, and ignores such a field. Members are upgraded one at a time, so a
 // leader holds back what a release adds to the log until all know it. Each reports the last addition that it knows.
 const (
-	// Safeguards is all that release 0.6 knows, which is the oldest that may be a member.
-	Safeguards = 8 + iota
-	// Nights is all that past06 names, and what the catalogue and the registry have gained since release 0.6.
-	Nights
-	// Mended is all that past07 names, and what the catalogue and the registry have gained since release 0.7.
-	Mended
+	// Oldest is all that release 0.8 knows. A member that knows less stops at the first command of this build.
+	Oldest = 10 + iota
+	// Ruled is all that past08 names, and what the catalogue, the registry and the log's copy have gained since release 0.8.
+	Ruled
 )
 
 // Needed is the last addition that a member must know to open the records at all.
@@ -18,15 +16,20 @@ func (q *Queue) Needed() uint32 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch q.counters.GetVersion() {
+	case formatPast08:
+		return Ruled
 	case formatPast07:
-		return Mended
-	case formatPast06:
-		return Nights
+		return Oldest
 	}
-	return Safeguards
+	return 0
 }
 
-// past07 reports whether release 0.7 would misread c or what it leaves. That release stops at such a command.
+// past08 reports whether release 0.8 would misread c or what it leaves. That release stops at such a command.
+func (c *Command) past08() bool {
+	return c.GetVersion() == formatPast08
+}
+
+// past07 is the same for release 0.7. With past06, it gives the commands of old logs the formats that they had when they were first applied.
 func (c *Command) past07() bool {
 	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetUnheard() || op.GetStay().GetTells() || op.GetAdopt().GetBegun() }) ||
 		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return a.GetRemoved() > 0 || a.GetFound() > 0 || a.GetUrl() != "" }) ||
@@ -35,7 +38,6 @@ func (c *Command) past07() bool {
 		c.GetBill() != nil || c.GetVersion() == formatPast07
 }
 
-// past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past06() bool {
 	return c.GetSubmit().GetInfo().GivesMore() || c.GetStart().GetInfo().GivesMore() ||
 		c.keepsOutputs() || c.GetDropCopies() != nil || c.GetAddStock() != nil || c.GetSweep().GetNamesHolds() || c.GetSubmit().GetInfo().GetWantsGpus() ||
@@ -58,6 +60,8 @@ func (c *Command) keepsOutputs() bool {
 // takes an older member past the command at which it would have stopped.
 func (c *Command) format() uint32 {
 	switch {
+	case c.past08():
+		return formatPast08
 	case c.past07():
 		return formatPast07
 	case c.past06():

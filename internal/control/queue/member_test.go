@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
@@ -21,6 +22,8 @@ type tester interface {
 
 // member drives a Queue as a replica does.
 type member struct {
+	oldLog bool // commands have the formats that releases before 0.9 gave them
+
 	t     tester
 	db    *pebble.DB
 	q     *Queue
@@ -62,6 +65,11 @@ func (m *member) restart() {
 func (m *member) apply(c *Command) Result {
 	m.t.Helper()
 	cmd, err := Encode(c)
+	if m.oldLog {
+		c.Version = 0
+		c.Version = c.format()
+		cmd, err = proto.Marshal(c)
+	}
 	m.check(err)
 	if m.batch == nil {
 		m.batch = m.db.NewIndexedBatch()

@@ -22,10 +22,11 @@ const Tag = 'q'
 
 const (
 	version = 1 // of the first records, and of most commands before release 0.7
-	// formatPast05 is the least that this build writes. Releases 0.4 and 0.5 stop at such a command, and refuse such records.
+	// Each of these is the format at which the release in its name stops.
 	formatPast05 = 3
-	formatPast06 = 4 // likewise for release 0.6
-	formatPast07 = 5 // and for release 0.7
+	formatPast06 = 4
+	formatPast07 = 5 // the least that this build writes
+	formatPast08 = 6
 )
 
 // A Queue is the machine.
@@ -65,7 +66,7 @@ type Result struct {
 
 // Encode marshals a command for the log.
 func Encode(c *Command) ([]byte, error) {
-	c.Version = c.format()
+	c.Version = max(c.format(), formatPast07)
 	return proto.Marshal(c)
 }
 
@@ -92,7 +93,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	if err := proto.Unmarshal(cmd, &c); err != nil {
 		return nil, fmt.Errorf("decode queue command: %w", err)
 	}
-	if v := c.GetVersion(); v != version && (v < formatPast05 || v > formatPast07) || c.GetKind() == nil {
+	if v := c.GetVersion(); v != version && (v < formatPast05 || v > formatPast08) || c.GetKind() == nil {
 		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: %w", c.GetVersion(), record.ErrNewer)
 	}
 	q.mu.Lock()
@@ -189,8 +190,8 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}
-	if v := q.counters.GetVersion(); v < version || v > formatPast07 {
-		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast07)
+	if v := q.counters.GetVersion(); v < version || v > formatPast08 {
+		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast08)
 	}
 	var err error
 	if q.groupQuotas, err = ReadGroupQuotas(r); err != nil {

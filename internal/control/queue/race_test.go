@@ -46,12 +46,9 @@ func racing(t *testing.T) (m *member, first, second *api.AttemptID) {
 	m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}}))
 	first, second = &api.AttemptID{Task: 1, Attempt: 1}, &api.AttemptID{Task: 1, Attempt: 2}
 	m.do(batchCommand(0, bindOp(first, 1)))
-	if m.q.Needed() == Nights {
-		t.Fatal("a plain binding is behind the gate")
-	}
 	m.now = m.now.Add(90 * time.Second)
-	if v := m.do(batchCommand(0, raceOp(first, 2))).Verdicts[0]; v != Accepted || m.q.Needed() != Nights {
-		t.Fatalf("the racer is %v, and members need %d", v, m.q.Needed())
+	if v := m.do(batchCommand(0, raceOp(first, 2))).Verdicts[0]; v != Accepted {
+		t.Fatalf("the racer is %v", v)
 	}
 	m.now = m.now.Add(10 * time.Second)
 	return m, first, second

@@ -99,7 +99,7 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	}
 	cores := float64(max(run.GetResources().GetCores(), 1))
 	spent.UsefulS, spent.LostS = float64(useful*cores), float64((wall-useful)*cores) // the conversions forbid fused arithmetic, which differs by CPU
-	// No member of release 0.6, which counts none, can have records of this format.
+	// The commands of older logs counted none.
 	if s.counters.GetVersion() >= formatPast06 {
 		spent.CpuS = run.credible(a.GetUsage().GetCpuS())
 	}

@@ -10,6 +10,7 @@ import (
 
 func TestCPUTimeIsCountedOnceNoOlderMemberCanBeThere(t *testing.T) {
 	m := newMember(t)
+	m.oldLog = true
 	run := func(cpu float64, outcome api.Outcome) {
 		id := &api.AttemptID{Task: m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID, Attempt: 1}
 		m.do(batchCommand(0, bindOp(id, 1), &Op{Report: &api.Report{Id: id, Outcome: outcome, Stored: stored(id, 1), Usage: &api.Usage{WallS: 100, CpuS: cpu}}}))

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 )
@@ -25,9 +24,6 @@ func (s *Service) GetDirectory(ctx context.Context, _ *api.GetDirectoryRequest) 
 
 // Apply implements api.AdminHandler.
 func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyResponse, error) {
-	if len(req.GetLayout().GetBudgets()) > 0 && !s.Known(queue.Nights) { // an older leader would let the factories pass it
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a shared budget needs every matchmaker to be of release 0.7 or later: upgrade them first"))
-	}
 	resp := new(api.ApplyResponse)
 	return resp, s.whileMovable(ctx, req.GetLayout(), func(ctx context.Context) error {
 		_, err := s.change(ctx, func(next *State) error {
@@ -50,9 +46,6 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	state, err := s.latest(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if req.Role == api.Role_ROLE_SITE_CACHE && !s.Known(queue.Nights) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a site-cache needs every matchmaker to be of release 0.7 or later: upgrade them first"))
 	}
 	if req.Role == api.Role_ROLE_ADMIN || req.Role == api.Role_ROLE_USER && !req.Robot && !state.isRobot(req.Name) {
 		if err := s.checkUnclaimed(state.Directory.Layout.GetLogin(), req.Name); err != nil {

@@ -48,13 +48,3 @@ func TestAStoreInAnOldFolderUnderItsMountIsDoubted(t *testing.T) {
 		}
 	}
 }
-
-func TestAStoresReleaseIsNotedFromItsReportsToo(t *testing.T) {
-	store := &api.Node{Name: "a", Role: api.Role_ROLE_STORE}
-	for _, delivers := range []bool{false, true} {
-		(&State{Directory: &api.Directory{Nodes: []*api.Node{store}}}).learn("a", &api.NodeStatus{Delivers: delivers})
-		if (store.GetVocabulary() > 0) != delivers {
-			t.Errorf("delivers is %t, and it has %v", delivers, store)
-		}
-	}
-}

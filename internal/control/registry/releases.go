@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -27,17 +26,7 @@ func (r releases) GetRollout(ctx context.Context, _ *api.GetRolloutRequest) (*ap
 	return cmp.Or(state.GetRollout(), new(api.Rollout)), err
 }
 
-func (r releases) upgraded() error {
-	if r.Known(queue.Nights) {
-		return nil
-	}
-	return connect.NewError(connect.CodeFailedPrecondition, errors.New("releases for pilots need every matchmaker to be of release 0.7 or later: upgrade them first"))
-}
-
 func (r releases) roll(ctx context.Context, edit func(*api.Rollout, *api.Directory) error) (*api.Rollout, error) {
-	if err := r.upgraded(); err != nil {
-		return nil, err
-	}
 	state, err := r.change(ctx, func(s *State) error {
 		s.Rollout = cmp.Or(s.Rollout, new(api.Rollout))
 		maps.DeleteFunc(s.Rollout.Sites, func(site, _ string) bool { return s.Directory.Site(site) == nil })
@@ -54,7 +43,7 @@ func (r releases) access(ctx context.Context, stored *api.Stored, may *api.Claim
 
 func (r releases) ReserveBuild(ctx context.Context, _ *api.ReserveBuildRequest) (*api.BuildAccess, error) {
 	object := "build/" + rand.Text() + "/"
-	return r.access(ctx, &api.Stored{Object: object}, &api.Claims{WriteObject: object}), r.upgraded()
+	return r.access(ctx, &api.Stored{Object: object}, &api.Claims{WriteObject: object}), nil
 }
 
 func (r releases) AddRelease(ctx context.Context, req *api.PilotRelease) (*api.Rollout, error) {

@@ -191,6 +191,9 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 	if state.Directory.Node(name) == nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s has not joined", name))
 	}
+	if api.IsTooOld(req.GetStatus().GetVersion()) { // it exits at this answer
+		return nil, connect.NewError(connect.CodePermissionDenied, api.TooOld("this server"))
+	}
 	s.mu.Lock()
 	if s.heard[name] = (report{time.Now(), req.Status}); req.Status.GetDisplaced() != "" {
 		s.displaced[name] = s.heard[name]

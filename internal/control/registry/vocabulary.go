@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 )
 
 // Known reports whether every matchmaker knows an addition to the log. It rests on what is logged, so a new leader gives the
@@ -20,22 +19,14 @@ func (s *State) AllReported(addition uint32) bool {
 	})
 }
 
-// misjudges reports whether a matchmaker has reported another vocabulary than the state has for it, or a store one that it lacks.
+// misjudges reports whether a matchmaker has reported another vocabulary than the state has for it.
 func (s *State) misjudges(name string, status *api.NodeStatus) bool {
-	if n := s.Directory.Node(name); n.GetRole() == api.Role_ROLE_STORE {
-		return n.GetVocabulary() == 0 && status.GetDelivers()
-	}
 	said := status.GetVocabulary()
 	return s.Directory.Node(name).GetRole() == api.Role_ROLE_MATCHMAKER && said > 0 && said != s.Vocabularies[name]
 }
 
 func (s *State) learn(name string, status *api.NodeStatus) {
-	if !s.misjudges(name, status) {
-		return
-	}
-	if n := s.Directory.Node(name); n.GetRole() == api.Role_ROLE_STORE { // it joined under an older leader
-		n.Vocabulary = queue.Nights
-	} else {
+	if s.misjudges(name, status) {
 		s.setVocabulary(name, status.GetVocabulary())
 	}
 }

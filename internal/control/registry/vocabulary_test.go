@@ -20,7 +20,7 @@ func TestANewLeaderKnowsOnlyWhatMembersHaveSaid(t *testing.T) {
 		}
 	}
 	g.Join(&api.Node{Name: "new", Role: api.Role_ROLE_MATCHMAKER}, "")
-	expect("once members of this build have joined", queue.Mended)
+	expect("once members of this build have joined", queue.Ruled)
 
 	old := &api.Claims{Role: api.Role_ROLE_MATCHMAKER, Name: "old", Id: "old"}
 	join := func() {
@@ -29,15 +29,15 @@ func TestANewLeaderKnowsOnlyWhatMembersHaveSaid(t *testing.T) {
 		}))
 	}
 	join()
-	expect("with an older one that has not been heard", queue.Safeguards)
-	for _, said := range []uint32{queue.Safeguards, queue.Safeguards} {
+	expect("with an older one that has not been heard", 0)
+	for _, said := range []uint32{queue.Oldest, queue.Oldest} {
 		_, err := g.Registry.Watch(auth.WithCaller(t.Context(), old), &api.WatchRequest{Status: &api.NodeStatus{Vocabulary: said}})
 		must(t, err)
 		expect("after its report", said)
 	}
 	join()
-	expect("after it has gone back to the older release", queue.Safeguards)
+	expect("after it has gone back to the older release", 0)
 	_, err := g.Registry.SetNodeState(t.Context(), removal("old"))
 	must(t, err)
-	expect("after its removal", queue.Mended)
+	expect("after its removal", queue.Ruled)
 }

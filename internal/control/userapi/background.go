@@ -64,7 +64,7 @@ const (
 
 func (svc *Service) sweep(ctx context.Context, maxWait, elapsed time.Duration) error {
 	awaiting := svc.Queue.Awaiting()
-	named := len(awaiting) > 0 && svc.Known(queue.Nights)
+	named := len(awaiting) > 0
 	var due []uint64
 	if named {
 		err := svc.Log.View(func(r pebble.Reader) (err error) {

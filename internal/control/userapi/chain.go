@@ -69,7 +69,7 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 			warnings = append(warnings, doubtOutput(v, name)...)
 		}
 	}
-	t.planLater(svc.Known)
+	t.planLater()
 	t.info.Sources = spec.GetInputTasks()
 	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
 		return nil, err

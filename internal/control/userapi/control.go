@@ -36,7 +36,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	c.Lasting = action != queue.Control_ACTION_CANCEL
 	c.LeavesMark = action == queue.Control_ACTION_REMOVE
 	c.SettlesRules = action == queue.Control_ACTION_RELEASE
-	c.Wary = action == queue.Control_ACTION_RELEASE && svc.Known(queue.Mended)
+	c.Wary = action == queue.Control_ACTION_RELEASE
 	if action == queue.Control_ACTION_RELEASE {
 		if err := svc.Datasets.Relieve(ctx, 0); err != nil {
 			return nil, err
@@ -46,7 +46,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 		if len(req.GetJobs()) > 0 {
 			return nil, invalid("a priority is a whole task's")
 		}
-		if err := checkPriority(req.GetPriority(), svc.Known); err != nil {
+		if err := checkPriority(req.GetPriority()); err != nil {
 			return nil, err
 		}
 		c.Priority = req.GetPriority()

@@ -204,7 +204,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 			return err
 		}
 		if status.GetState() != queue.Done {
-			t.planLater(svc.Known)
+			t.planLater()
 			t.info.Awaits = t.info.GetSources()
 			t.info.BorrowsFiles = req.GetBundle() == nil
 			t.info.Warnings = append(t.info.Warnings, doubtOutput(source[0], t.info.GetMerges())...)

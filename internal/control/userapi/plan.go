@@ -166,7 +166,7 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		if err := svc.resolveSoftware(ctx, r, info); err != nil {
 			return nil, err
 		}
-		if err := t.planReuse(ctx, r, svc.Directory(), svc.Known); err != nil {
+		if err := t.planReuse(ctx, r, svc.Directory()); err != nil {
 			return nil, err
 		} else if info.GetTotal() > 0 {
 			resp.Reusable = t.reusable

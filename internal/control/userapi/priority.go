@@ -4,23 +4,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 )
 
-// checkPriority refuses one that is out of range, or that an older matchmaker would not apply.
-func checkPriority(priority int32, known func(uint32) bool) error {
-	switch {
-	case priority < -api.MaxPriority || priority > api.MaxPriority:
+func checkPriority(priority int32) error {
+	if priority < -api.MaxPriority || priority > api.MaxPriority {
 		return invalid("a priority must lie between -%d and %[1]d", api.MaxPriority)
-	case !known(queue.Nights):
-		return frontend.ErrUpgrading
 	}
 	return nil
 }
 
 // setPriority gives a new task the priority that was asked for. A retry or a merge has that which its first task has now.
-func setPriority(r pebble.Reader, info *queue.Info, known func(uint32) bool) error {
+func setPriority(r pebble.Reader, info *queue.Info) error {
 	first := info.GetRetryOf()
 	if first == 0 && info.GetMerges() != "" {
 		first = info.GetSources()[0]
@@ -33,5 +28,5 @@ func setPriority(r pebble.Reader, info *queue.Info, known func(uint32) bool) err
 	if info.Priority = info.GetSpec().GetPriority(); info.Priority == 0 {
 		return nil
 	}
-	return checkPriority(info.Priority, known)
+	return checkPriority(info.Priority)
 }

@@ -15,11 +15,9 @@ import (
 )
 
 // planReuse adds to the jobs of a draft that asks for it what they may take from committed ones.
-func (t *draft) planReuse(ctx context.Context, r pebble.Reader, d *api.Directory, known func(uint32) bool) (err error) {
+func (t *draft) planReuse(ctx context.Context, r pebble.Reader, d *api.Directory) (err error) {
 	if !t.info.GetSpec().GetReuse() {
 		return nil
-	} else if !known(queue.Nights) {
-		return frontend.ErrUpgrading
 	}
 	const many = 10_000
 	if t.info.GetTotal() > many { // jobs that have nothing of their own take no room in a plan
@@ -56,7 +54,7 @@ func (svc *Service) replanReuse(ctx context.Context, t *draft) error {
 		return nil
 	}
 	recipe := t.info.GetRecipe() // under which it is filed, and which another release may work out differently
-	_, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (bool, error) { return true, t.planReuse(ctx, r, svc.Directory(), svc.Known) })
+	_, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (bool, error) { return true, t.planReuse(ctx, r, svc.Directory()) })
 	t.info.Recipe = recipe
 	return err
 }

@@ -153,18 +153,14 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		}
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
-		t.info.Sparse = len(t.seal.GetAbsent()) > 0 && svc.Known(queue.Mended)
-		// An older leader would run its jobs without GPUs or second inputs, and take a sample for all.
-		if (t.info.GetWantsGpus() || t.info.GetSampled() || t.info.GivesMore()) && !svc.Known(queue.Nights) {
-			return earlier, frontend.ErrUpgrading
-		}
+		t.info.Sparse = len(t.seal.GetAbsent()) > 0
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err
 		}
-		if err := cmp.Or(svc.hideMerge(r, t.info), setPriority(r, t.info, svc.Known), svc.delivery.Arrange(ctx, r, t.info)); err != nil {
+		if err := cmp.Or(svc.hideMerge(r, t.info), setPriority(r, t.info), svc.delivery.Arrange(ctx, r, t.info)); err != nil {
 			return earlier, err
 		}
-		if err := t.planReuse(ctx, r, svc.Directory(), svc.Known); err != nil {
+		if err := t.planReuse(ctx, r, svc.Directory()); err != nil {
 			return earlier, err
 		}
 		if len(t.info.GetAwaits()) > 0 { // or it would make room for the next like it
@@ -229,7 +225,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	planned := &draft{}
 	result, err := svc.submit(ctx, req.GetKey(), digest, svc.Queue.Room, func(r pebble.Reader, t *draft) error {
 		planned, t.info.Spec = t, frozen
-		t.planRanges(svc.Known(queue.Mended))
+		t.planRanges()
 		for _, job := range spec.GetJobs() {
 			if err := svc.checkSites(job.GetNeeds()); err != nil {
 				return err

@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/data/placement"
@@ -15,9 +14,6 @@ import (
 
 // DropCopies answers for api.CustodyHandler. A store's own directory and settings may be old, so the logged ones decide.
 func (c custody) DropCopies(ctx context.Context, req *api.DropCopiesRequest) (*api.DropCopiesResponse, error) {
-	if !c.Known(queue.Nights) {
-		return nil, frontend.ErrUpgrading
-	}
 	if err := c.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}

@@ -68,11 +68,8 @@ func needNights(spec *api.TaskSpec) {
 func newSeeds() *api.Seeds { return &api.Seeds{Key: rand.Uint64()} }
 
 // planLater marks a task whose jobs are known only when it starts. Its seeds also record that it was accepted when those had a meaning.
-func (t *draft) planLater(known func(uint32) bool) {
-	t.info.Unplanned, t.info.StrictPlan = true, true
-	if known(queue.Nights) || split.Seeded(t.info.GetSpec(), nil) {
-		t.info.Seeds = newSeeds()
-	}
+func (t *draft) planLater() {
+	t.info.Unplanned, t.info.StrictPlan, t.info.Seeds = true, true, newSeeds()
 }
 
 // keepText lets the braces of a task that has waited since before then mean what they meant.
