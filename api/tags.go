@@ -20,6 +20,8 @@ const (
 	RuledTag = ownTag + "ruled"
 	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"
+	// TraceTag is on those that trace their jobs. Python asks for it, since only a tracer sees which files a job misses or leaves.
+	TraceTag = ownTag + "trace"
 	// FuseTag is on those whose files can fetch what is read. The others copy the inputs of STREAM_AS_FILE whole.
 	FuseTag = ownTag + "fuse"
 
@@ -59,5 +61,5 @@ func TagOutlasts(tag string, others []string) bool {
 			return !slices.ContainsFunc(others, func(other string) bool { return strings.HasPrefix(other, oneOf) })
 		}
 	}
-	return !slices.Contains(others, tag) && (IsBuildTag(tag) || tag == ApptainerTag || tag == SoftwareTag || strings.HasPrefix(tag, CVMFSTag))
+	return !slices.Contains(others, tag) && (IsBuildTag(tag) || tag == ApptainerTag || tag == SoftwareTag || tag == TraceTag || strings.HasPrefix(tag, CVMFSTag))
 }

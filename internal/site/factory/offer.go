@@ -91,7 +91,7 @@ func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRe
 		had = size{}
 	}
 	if trial || f.seen.joins == 0 || len(f.seen.tags) == 0 { // pilot.program may be of another release
-		tags = append(tags, api.BuildTags()...)
+		tags = append(append(tags, api.BuildTags()...), api.TraceTag)
 	}
 	if len(f.seen.tags) == 0 { // until a pilot has shown whether it can isolate its jobs, and on what processor
 		tags = append(tags, api.SoftwareTag)

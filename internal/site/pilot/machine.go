@@ -79,6 +79,9 @@ func (p *Pilot) inspect() error {
 	if p.boxes.Fuse() == nil {
 		tags = append(tags, api.FuseTag)
 	}
+	if p.boxes.Tracing() == nil {
+		tags = append(tags, api.TraceTag)
+	}
 	slices.Sort(tags)
 	host, err := os.Hostname()
 	if err != nil {
