@@ -2,15 +2,11 @@ package api
 
 import "sort"
 
-// These tell a program its task's number and its job's. The last names a pipe, each of whose steps starts with the job's.
+// These tell a program its task's number and its job's.
 const (
 	TaskVariable = "TESS_TASK"
 	JobVariable  = "TESS_JOB"
-	StepVariable = "TESS_STEP"
 )
-
-// Searched is a key among the Upload.Mentions of files that have all been searched for those, inside archives too. Release 0.7 never gives it.
-const Searched = "*"
 
 // Withheld is the value of each variable in Binding.Withheld. No language reads it as a number, where one that is unset would often be 0.
 const Withheld = "withheld:--reuse"

@@ -52,9 +52,10 @@ type TaskSpec struct {
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
 	Priority          int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                            // among its user's tasks, highest first, as it was submitted
 	Keeping           *Keeping               `protobuf:"bytes,270,opt,name=keeping,proto3" json:"keeping,omitempty"`
-	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"`    // steps that committed jobs have run are not run again
-	With              []*SecondInput         `protobuf:"bytes,300,rep,name=with,proto3" json:"with,omitempty"`       // every step gets all their files
-	Friends           []*SecondInput         `protobuf:"bytes,301,rep,name=friends,proto3" json:"friends,omitempty"` // a step gets the file of each that pairs with its input
+	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                  // steps that committed jobs have run are not run again
+	NoJobNumber       bool                   `protobuf:"varint,930,opt,name=no_job_number,json=noJobNumber,proto3" json:"no_job_number,omitempty"` // with reuse: programs are not told their job's number, so a step may be reused in a job of another
+	With              []*SecondInput         `protobuf:"bytes,300,rep,name=with,proto3" json:"with,omitempty"`                                     // every step gets all their files
+	Friends           []*SecondInput         `protobuf:"bytes,301,rep,name=friends,proto3" json:"friends,omitempty"`                               // a step gets the file of each that pairs with its input
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *TaskSpec) GetKeeping() *Keeping {
 func (x *TaskSpec) GetReuse() bool {
 	if x != nil {
 		return x.Reuse
+	}
+	return false
+}
+
+func (x *TaskSpec) GetNoJobNumber() bool {
+	if x != nil {
+		return x.NoJobNumber
 	}
 	return false
 }
@@ -489,7 +497,7 @@ type Upload struct {
 	Manifest      *Manifest              `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`                                                                             // that of sent files or an image may have a note, which then stands for their content
 	Packs         []string               `protobuf:"bytes,50,rep,name=packs,proto3" json:"packs,omitempty"`                                                                                  // if its one member is the index of a tree: the objects that hold the chunks
 	UnpackedBytes int64                  `protobuf:"varint,51,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`                                            // of such a tree, as its sender says
-	Mentions      map[string]string      `protobuf:"bytes,310,rep,name=mentions,proto3" json:"mentions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for --reuse: by each of TESS_TASK, TESS_JOB and TESS_STEP that sent files name, one that does
+	Mentions      map[string]string      `protobuf:"bytes,310,rep,name=mentions,proto3" json:"mentions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only from a client of release 0.8 or before: TESS_TASK is a key if a sent file names it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5452,7 +5460,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\x8d\a\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xb2\a\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -5483,7 +5491,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\thard_time\x18. \x01(\bR\bhardTime\x12\x1a\n" +
 	"\bpriority\x18n \x01(\x11R\bpriority\x12+\n" +
 	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\x12\x15\n" +
-	"\x05reuse\x18\xb6\x02 \x01(\bR\x05reuse\x12)\n" +
+	"\x05reuse\x18\xb6\x02 \x01(\bR\x05reuse\x12#\n" +
+	"\rno_job_number\x18\xa2\a \x01(\bR\vnoJobNumber\x12)\n" +
 	"\x04with\x18\xac\x02 \x03(\v2\x14.tess.v1.SecondInputR\x04with\x12/\n" +
 	"\afriends\x18\xad\x02 \x03(\v2\x14.tess.v1.SecondInputR\afriends\"c\n" +
 	"\vSecondInput\x12\x12\n" +

@@ -20,22 +20,11 @@ func TestSoftwareThatNamesAPathThroughAnotherLink(t *testing.T) {
 		if err = cmp.Or(made, err); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := all.searchSoftware(t.Context(), tools, info, false); err != nil {
+		if err := all.findOtherPath(t.Context(), tools, info, false); err != nil {
 			info.OtherPath = "refused"
 		}
 		if got := info.GetOtherPath(); got != strings.ReplaceAll(want, "$", dir) {
 			t.Errorf("%q gives %q, not %q", strings.TrimSpace(text), got, want)
-		}
-	}
-}
-
-func TestSoftwareThatLinksToASiteIsNotAllSearched(t *testing.T) {
-	for to, want := range map[string]bool{t.TempDir(): true, "/site/generate": true, "tool": false, "/usr/bin/env": false} {
-		dir := t.TempDir()
-		made := cmp.Or(os.WriteFile(dir+"/tool", nil, 0o644), os.Symlink(to, dir+"/link"))
-		all, info, err := readSoftware(t.Context(), dir, SoftwareOptions{Links: KeepLinks})
-		if err := cmp.Or(made, err); err != nil || all.linksToSite(info) != want {
-			t.Errorf("a link to %s must give %t: %v", to, want, err)
 		}
 	}
 }

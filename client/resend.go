@@ -21,12 +21,11 @@ import (
 
 // sentFiles is what a task was sent, with the changes of its retries.
 type sentFiles struct {
-	spec     *api.TaskSpec
-	object   string            // that holds the bundle
-	mentions map[string]string // as in its Upload
-	base     *storedTree
-	loose    map[string]entry           // those of a tar file
-	entries  map[string]*filetree.Entry // all of either, by name
+	spec    *api.TaskSpec
+	object  string // that holds the bundle
+	base    *storedTree
+	loose   map[string]entry           // those of a tar file
+	entries map[string]*filetree.Entry // all of either, by name
 }
 
 // readSent fetches the list of a task's sent files.
@@ -36,7 +35,7 @@ func (c *Client) readSent(ctx context.Context, task uint64) (*sentFiles, error) 
 		return nil, err
 	}
 	bundle := shown.GetBundle()
-	s := &sentFiles{spec: shown.GetSpec(), object: bundle.GetStored().GetObject(), mentions: bundle.GetMentions(), entries: map[string]*filetree.Entry{}}
+	s := &sentFiles{spec: shown.GetSpec(), object: bundle.GetStored().GetObject(), entries: map[string]*filetree.Entry{}}
 	if bundle == nil {
 		return s, nil
 	}
@@ -271,12 +270,6 @@ func (c *Client) layOver(ctx context.Context, req *api.ControlRequest, sent *sen
 	defer sender.giveBack(ctx)
 	if req.Bundle, _, err = sender.send(ctx, local, ""); err != nil {
 		return nil, err
-	}
-	if req.Bundle.Mentions, err = local.bundle.mentions(ctx, sent.spec); err != nil {
-		return nil, err
-	}
-	if sent.base != nil && sent.spec.GetReuse() { // whose other files are not here to be read
-		addMentions(req.Bundle.Mentions, sent.mentions)
 	}
 	req.LaidOver = &sent.object
 	resp, err := c.control(ctx, req)

@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/data/mention"
 	"example.org/tess/internal/platform/localpath"
 )
 
@@ -38,12 +39,8 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 	if err != nil {
 		return nil, err
 	}
-	mentions, err := t.searchSoftware(ctx, dir, info, o.At != "")
-	if err != nil {
+	if err := t.findOtherPath(ctx, dir, info, o.At != ""); err != nil {
 		return nil, err
-	}
-	if t.linksToSite(info) {
-		delete(mentions, api.Searched)
 	}
 	info.Name, info.Private = name, o.Private
 	added := &AddedSoftware{}
@@ -53,7 +50,6 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 		if err != nil {
 			return err
 		}
-		upload.Mentions = mentions
 		added.SoftwareInfo, err = c.Software.AddSoftware(ctx, &api.AddSoftwareRequest{Key: NewKey(), Software: info, Tree: upload})
 		return err
 	})
@@ -96,56 +92,55 @@ func readSoftware(ctx context.Context, dir string, o SoftwareOptions) (*tree, *a
 	return t, info, nil
 }
 
-// searchSoftware is search. If a link gives the software's folder another path, which its files name, it has jobs see it there too.
+// findOtherPath has jobs see the software at another path too, if a link gives its folder one that its files name.
 // placed says that its user has chosen the first.
-func (t *tree) searchSoftware(ctx context.Context, dir string, info *api.SoftwareInfo, placed bool) (map[string]string, error) {
+func (t *tree) findOtherPath(ctx context.Context, dir string, info *api.SoftwareInfo, placed bool) error {
 	typed, err := localpath.Abs(dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	other, err := filepath.EvalSymlinks(typed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if shown, _ := filepath.EvalSymlinks(info.GetPath()); shown != other { // it was built for somewhere else
-		return t.search(ctx)
+		return nil
 	}
 	others, err := t.otherPaths(ctx, other, info, placed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if other == info.GetPath() {
 		other = typed
 	}
-	found, err := t.search(ctx, other) // which looks in archives too
-	if found[other] != "" && api.CheckOtherPath(info, other) == nil {
-		others = append([]string{other}, slices.DeleteFunc(others, func(path string) bool { return path == other })...)
+	if api.CheckOtherPath(info, other) == nil {
+		if named, err := t.holds(ctx, other); err != nil {
+			return err
+		} else if named {
+			others = append([]string{other}, slices.DeleteFunc(others, func(path string) bool { return path == other })...)
+		}
 	}
-	if delete(found, other); len(others) > 1 && !placed {
-		return nil, invalid(fmt.Errorf("the software's files name its folder as %s, and jobs can see it at only one of those beside %s: give the one that matters most as --at",
+	if len(others) > 1 && !placed {
+		return invalid(fmt.Errorf("the software's files name its folder as %s, and jobs can see it at only one of those beside %s: give the one that matters most as --at",
 			strings.Join(others, " and "), info.GetPath()))
 	} else if len(others) > 0 {
 		info.OtherPath = others[0]
 	}
-	return found, err
+	return nil
 }
 
-// linksToSite reports whether software has a link to a site's own folders, whose programs nobody can search.
-func (t *tree) linksToSite(info *api.SoftwareInfo) bool {
-	l := linker{tree: t, info: info}
-	for _, e := range t.sorted() {
-		if e.GetKind() != filetree.Entry_KIND_LINK {
-			continue
-		}
-		to := string(e.GetTarget())
-		if !filepath.IsAbs(to) {
-			to = filepath.Join(l.shownAt(e.Path()), "..", to)
-		}
-		if _, inside := l.nameAt(to); !inside && !machinesOwn(to) {
-			return true
+// holds reports whether any of a tree's files has a text, inside archives too.
+func (t *tree) holds(ctx context.Context, text string) (held bool, err error) {
+	for _, e := range t.entries {
+		if e.IsFile() && !held && err == nil {
+			err = e.Read(func(r filetree.Contents) error {
+				found, err := mention.Find(ctx, r, text)
+				held = found[text]
+				return err
+			})
 		}
 	}
-	return false
+	return held, err
 }
 
 func softwareLimits() filetree.Limits {

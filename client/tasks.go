@@ -80,19 +80,12 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 		p.SetStreaming(p.Streaming())
 	}
 	freeJobs(spec)
-	mentions, err := local.bundle.mentions(ctx, spec)
-	if err != nil {
-		return nil, err
-	}
-	warnings = append(warnings, mentionWarnings(mentions)...)
 	var resp *api.SubmitResponse
 	sender := &sending{Client: c, private: spec.GetPrivate()}
 	err = sender.untilFound(ctx, func() error {
 		bundle, image, err := sender.send(ctx, local, spec.GetSoftware())
 		if err != nil {
 			return err
-		} else if bundle != nil {
-			bundle.Mentions = mentions
 		}
 		spec.Bundle, spec.Image = cmp.Or(bundle, spec.GetBundle()), cmp.Or(image, spec.GetImage())
 		resp, err = keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
@@ -134,14 +127,10 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 	if spec.GetReuse() { // what has run before depends on them
 		bundle, bundleErr := local.bundle.describe(ctx)
 		image, imageErr := local.image.describe(ctx)
-		if bundle != nil {
-			bundle.Mentions, bundleErr = local.bundle.mentions(ctx, spec)
-		}
 		if err := cmp.Or(bundleErr, imageErr); err != nil {
 			return nil, err
 		}
 		spec.Bundle, spec.Image = cmp.Or(bundle, spec.GetBundle()), cmp.Or(image, spec.GetImage())
-		warnings = append(warnings, mentionWarnings(bundle.GetMentions())...)
 	}
 	plan, err := c.Tasks.Plan(ctx, &api.PlanRequest{Spec: spec})
 	if err != nil {

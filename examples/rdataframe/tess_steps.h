@@ -31,7 +31,7 @@ public:
    {
       if (const char *ask = std::getenv("TESS_ASK")) {
          fAsk.open(ask);
-         fAnswers.open(std::getenv(Variable("STEP").c_str()));
+         fAnswers.open(std::getenv("TESS_STEP"));
       }
    }
 
@@ -55,7 +55,7 @@ public:
       for (std::string name; more >> name;)
          std::getline(fAnswers, step["{" + name + "}"]);
       if (job != "-1") // or it is withheld
-         setenv(Variable("JOB").c_str(), job.c_str(), 1);
+         setenv("TESS_JOB", job.c_str(), 1);
       for (std::size_t i = 0; i < fWords.size(); i++)
          args[i] = Fill(fWords[i], step);
       return true;
@@ -66,13 +66,6 @@ private:
    std::ofstream fAsk;
    std::ifstream fAnswers;
    bool fBegun = false;
-
-   // Some names are not spelt out, since a sent file that has them is reused only by jobs of the same number.
-   static std::string Variable(const std::string &name)
-   {
-      const char *volatile prefix = "TESS_"; // which keeps a compiler from joining them
-      return prefix + name;
-   }
 
    static std::string Fill(std::string word, const std::map<std::string, std::string> &step)
    {

@@ -132,7 +132,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	for name, on := range map[string]bool{
 		streamFlag(program): program.Streams() && !program.StreamsUnasked(),
 
-		"--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--reuse": spec.GetReuse(), "--private": spec.GetPrivate(),
+		"--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--reuse": spec.GetReuse(), "--no-job-number": spec.GetNoJobNumber(), "--private": spec.GetPrivate(),
 		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(), "--whole-reads": program.GetWholeReads(),
 	} {
 		if on {

@@ -72,6 +72,7 @@ type taskOptions struct {
 	SaveSignal   string         `yaml:"save-signal"`
 	Priority     int32          `yaml:"priority"`
 	Reuse        bool           `yaml:"reuse"`
+	NoJobNumber  bool           `yaml:"no-job-number"`
 	NoHold       bool           `yaml:"no-hold"`
 	Private      bool           `yaml:"private"`
 
@@ -150,6 +151,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.SaveSignal, "save-signal", "", "at each interval send `SIG` (HUP, INT, USR1 or USR2) instead; the program renames a new file onto the checkpoint and runs on")
 	f.Int32Var(&o.Priority, "priority", 0, fmt.Sprintf("run before your tasks whose `N` is lower, from -%d to %[1]d; other users lose nothing", api.MaxPriority))
 	f.BoolVar(&o.Reuse, "reuse", false, "do not run steps again that a committed job has run with the same program, files, software and input; only for a program that repeats")
+	f.BoolVar(&o.NoJobNumber, "no-job-number", false, "with --reuse: do not tell programs their job's number, so that steps are reused even if files fall into other jobs")
 	f.BoolVar(&o.NoHold, "no-hold", false, "do not hold the task when its first jobs all fail alike")
 	f.BoolVar(&o.Private, "private", false, "hide the task and its outputs from your groups")
 	o.addSoftwareFlags(f)
@@ -204,7 +206,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	sample, sampleErr := parseSample(o.Sample)
 	spec := &api.TaskSpec{
 		Name: o.Name, Software: o.Software, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
-		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Reuse: o.Reuse, Private: o.Private, Priority: o.Priority, Keeping: o.keeping(),
+		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Reuse: o.Reuse, NoJobNumber: o.NoJobNumber, Private: o.Private, Priority: o.Priority, Keeping: o.keeping(),
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),

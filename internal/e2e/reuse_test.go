@@ -93,6 +93,9 @@ func submitMarked(g *gridtest.Grid, options string, more ...string) string {
 	if !strings.Contains(options, "--keep-steps") {
 		args = append(args, "--merge", joinParts)
 	}
+	if strings.Contains(options, "--reuse") {
+		args = append(args, "--no-job-number")
+	}
 	return g.Run(slices.Concat(args, []string{"--", "sh", "-c", markStep, "{input}"}, more)...)
 }
 
@@ -188,10 +191,13 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 
 	story("unasked", func(t *testing.T, g *gridtest.Grid, run func(string, ...string) marked) {
 		first := run("")
-		addNamed(g, "unasked", "i")
 		second := run("--reuse")
-		if second.ranSince(first) != 2 || !strings.Contains(g.Run("show", second.task+".1"), "all of job "+first.task+".1") {
-			t.Errorf("%d steps ran, where only the last job differs", second.ranSince(first))
+		if second.ranSince(first) != 7 {
+			t.Errorf("%d steps ran, after a task that was told its number", second.ranSince(first))
+		}
+		addNamed(g, "unasked", "i")
+		if third := run("--reuse"); third.ranSince(second) != 1 || !strings.Contains(g.Run("show", third.task+".1"), "all of job "+second.task+".1") {
+			t.Errorf("%d steps ran, where one file is new", third.ranSince(second))
 		}
 	})
 
@@ -219,7 +225,7 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 
 	story("chained", func(t *testing.T, g *gridtest.Grid, _ func(string, ...string) marked) {
 		chain := func() marked {
-			skim := g.Run("submit", "--reuse", "--dataset", "chained", "--output", "skim", "--", "cp", "{input}", "skim")
+			skim := g.Run("submit", "--reuse", "--no-job-number", "--dataset", "chained", "--output", "skim", "--", "cp", "{input}", "skim")
 			return fetchMarked(t, g, submitMarked(g, "--reuse --files-per-job 3 --input-task "+skim))
 		}
 		first := chain()
@@ -259,11 +265,10 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 	story("numbers", func(t *testing.T, g *gridtest.Grid, _ func(string, ...string) marked) {
 		addNamed(g, "shifts", "b", "c")
 		addNamed(g, "shifts", "a")
-		// printed returns what each job has printed, with its own task's number as T.
 		printed := func(task string, jobs int) (all []string) {
 			g.Run("wait", task)
 			for job := range jobs {
-				all = append(all, strings.ReplaceAll(g.Run("logs", fmt.Sprint(task, ".", job)), "task"+task, "T"))
+				all = append(all, g.Run("logs", fmt.Sprint(task, ".", job)))
 			}
 			return all
 		}
@@ -271,19 +276,19 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 			return g.Run(strings.Fields("submit --files-per-job 1 " + options + " {input}")...)
 		}
 		const resident = `echo >"$TESS_ASK"; read job rest <"$TESS_STEP"; echo $job`
-		// The number before it is that of the job which ran the step.
-		numbered := func(a, b, c string) []string { return []string{a + api.Withheld, b + api.Withheld, c + api.Withheld} }
 		withheld := slices.Repeat([]string{api.Withheld}, 3)
 		for _, c := range []struct {
 			script, first, options string
 			want                   []string
 		}{
 			{"echo $TESS_JOB", "--reuse", "--send toy -- sh toy/run", []string{"0", "1", "2"}},
-			{"echo task$TESS_TASK", "--reuse", "--send toy -- sh toy/run", []string{"T", "T", "T"}},
 			{resident, "--reuse", "--stay-up --send toy -- sh toy/run", []string{"0", "1", "2"}},
-			{`printenv TESS_""JOB`, "--reuse", "--send toy -- sh toy/run", numbered("0:", "0:", "1:")},
-			{`printenv TESS_""TASK`, "--reuse", "--send toy -- sh toy/run", withheld},
-			{`printenv TESS""_JOB`, "", "--send toy -- sh toy/run", numbered("0:", "1:", "2:")},
+			{`printenv TESS_""JOB`, "--reuse", "--send toy -- sh toy/run", []string{"0", "1", "2"}},
+			{`printenv TESS""_JOB`, "", "--send toy -- sh toy/run", []string{"0", "1", "2"}},
+			{"echo $TESS_JOB", "--reuse", "--no-job-number --send toy -- sh toy/run", withheld},
+			{resident, "--reuse", "--no-job-number --stay-up --send toy -- sh toy/run", []string{"-1", "-1", "-1"}},
+			{"echo $TESS_TASK", "--reuse", "--send toy -- sh toy/run", withheld},
+			{`printenv TESS""_TASK`, "", "--send toy -- sh toy/run", withheld},
 			{"printenv $NAME", "--reuse", "--env NAME=TESS_JOB --send toy -- sh toy/run", []string{"0", "1", "2"}},
 		} {
 			g.Write(g.Work, "toy/run", []byte(c.script))
@@ -314,6 +319,11 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 	story("refused", func(t *testing.T, g *gridtest.Grid, _ func(string, ...string) marked) {
 		for _, rest := range []string{"--cvmfs sft.cern.ch -- true", "-- printenv TESS_TASK", "-- echo {seed}", "--dry-run -- echo {seed}"} {
 			if _, said, code := g.Try(strings.Fields(fmt.Sprint("submit --reuse ", rest))...); code != 2 || !strings.Contains(said, "--reuse") {
+				t.Errorf("%s exits %d: %s", rest, code, said)
+			}
+		}
+		for _, rest := range []string{"-- true", "--reuse -- printenv TESS_JOB"} {
+			if _, said, code := g.Try(strings.Fields("submit --no-job-number " + rest)...); code != 2 || !strings.Contains(said, "--no-job-number") {
 				t.Errorf("%s exits %d: %s", rest, code, said)
 			}
 		}

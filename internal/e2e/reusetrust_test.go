@@ -7,7 +7,6 @@ import (
 	"os"
 	"testing"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
@@ -16,7 +15,7 @@ func TestSoftwareThatReadsItsJobsNumberIsToldIt(t *testing.T) {
 	g := gridtest.Start(t, gridtest.Small())
 	addNamed(g, "two", "a", "b")
 	dir := t.TempDir()
-	for script, want := range map[string]string{"echo $TESS_JOB": "1", `printenv TESS_"JOB"`: "1:" + api.Withheld} {
+	for script, want := range map[string]string{"echo $TESS_JOB": "1", `printenv TESS_"JOB"`: "1"} {
 		g.Write(dir, "tell", []byte(script))
 		g.Run("software", "add", "tools", dir, "--at", "/opt/tools")
 		task := g.Run("submit", "--reuse", "--dataset", "two", "--software", "tools", "--wait", "--", "sh", "/opt/tools/tell", "{input}")

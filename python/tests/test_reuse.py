@@ -46,8 +46,10 @@ def test_a_function_that_reads_the_number_of_its_job_gets_this_tasks(archive):
         for number in files:
             write(archive / "shifts" / f"{number}.root", 1000 * number, 1000, False)
         subprocess.run(["tess", "dataset", "add", "shifts", "shifts/"], check=True)
-        found = tess.map(numbers, "shifts", reuse=True, files_per_job=1, check=False).result()
+        found = tess.map(numbers, "shifts", reuse=True, no_job_number=False, files_per_job=1, check=False).result()
     assert found == {"0": {0}, "1": {1}, "2": {2}}
+    with pytest.raises(tess.Error, match="TESS_JOB"):
+        tess.map(numbers, "shifts", reuse=True, check=False).result()
 
 
 def test_pdb_stops_where_the_function_raised(tmp_path):

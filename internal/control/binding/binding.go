@@ -189,7 +189,7 @@ func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.B
 	}
 	all, err := b.brings(info)
 	binding.Bundle, binding.Image, binding.Software = all.bundle, all.image, all.software
-	binding.Withheld = withheld(info, job, binding, all)
+	binding.Withheld = withheld(info)
 	return binding, err
 }
 

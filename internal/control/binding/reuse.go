@@ -3,9 +3,7 @@ package binding
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +23,9 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 	reuse := &api.Reuse{KeepSteps: !info.GetSpec().GetKeeping().GetDropCopies()} // a destination holds only outputs
 	for _, work := range p.Job.Plan.GetReused() {
 		if !slices.ContainsFunc(work.GetSteps(), func(s *api.SameSteps) bool { return s.GetFirst() < p.End && p.First < s.GetEnd() }) {
+			continue
+		}
+		if work.GetJob() != p.Job.Number && !info.GetSpec().GetNoJobNumber() { // as release 0.8 may have planned
 			continue
 		}
 		v, err := b.view(work.GetTask())
@@ -56,20 +57,13 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 	return reuse, nil
 }
 
-// withheld lists the numbers that a job with --reuse is not told, because nothing that it brings asks for them.
-// The pilot searches the site's own files.
-func withheld(info *queue.Info, job *queue.Job, b *api.Binding, all brought) (names []string) {
-	sent := info.GetSpec().GetBundle().GetMentions()
-	if !info.Reuses() || sent[api.TaskVariable] != "" { // which reuses nothing
-		return nil
+// withheld lists the numbers that a task's programs are not told. A step may depend on whatever it is told, so package reuse keys on the others.
+func withheld(info *queue.Info) (names []string) {
+	if info.Reuses() && !info.ToldItsNumber() {
+		names = append(names, api.TaskVariable)
 	}
-	p := b.GetProgram()
-	words := slices.Concat(p.GetCommand(), b.GetArgs(), p.GetMerge(), slices.Collect(maps.Values(p.GetEnv())))
-	namesJob := func(word string) bool {
-		return strings.Contains(word, api.JobVariable) || strings.Contains(word, api.StepVariable)
+	if info.GetSpec().GetNoJobNumber() {
+		names = append(names, api.JobVariable)
 	}
-	if len(job.Files) == 0 || all.mayReadJob || slices.ContainsFunc(words, namesJob) {
-		return []string{api.TaskVariable}
-	}
-	return []string{api.TaskVariable, api.JobVariable}
+	return names
 }

@@ -9,7 +9,6 @@ import (
 type brought struct {
 	bundle, image *api.Input
 	software      *api.Shown
-	mayReadJob    bool // the last two are not known to be free of any mention of the job's number
 }
 
 func (b *Builder) brings(info *queue.Info) (all brought, err error) {
@@ -23,13 +22,11 @@ func (b *Builder) brings(info *queue.Info) (all brought, err error) {
 	if all.image, err = b.tree(info.GetImage(), spec.GetImage()); err != nil {
 		return all, err
 	}
-	all.mayReadJob = spec.GetImage() != nil || spec.GetBundle() != nil && mayReadJob(spec.GetBundle()) // an image cannot be searched
 	if spec.GetSoftware() != "" {
 		s, err := queue.FindSoftware(b.r, spec.GetSoftware())
 		if err != nil {
 			return all, err
 		}
-		all.mayReadJob = all.mayReadJob || mayReadJob(s.GetTree())
 		all.software = &api.Shown{Path: s.GetInfo().GetPath(), Env: s.GetInfo().GetEnv(), PythonPath: s.GetInfo().GetPythonPath(), OtherPath: s.GetInfo().GetOtherPath()}
 		if all.software.Tree, err = b.tree(s.GetIndex(), s.GetTree()); err != nil {
 			return all, err
@@ -37,11 +34,6 @@ func (b *Builder) brings(info *queue.Info) (all brought, err error) {
 	}
 	b.brought[info] = all
 	return all, nil
-}
-
-func mayReadJob(u *api.Upload) bool {
-	found := u.GetMentions()
-	return found[api.Searched] == "" || found[api.JobVariable]+found[api.StepVariable] != ""
 }
 
 // tree is input for the one member of an upload, with the packs that the upload lists.

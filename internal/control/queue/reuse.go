@@ -78,3 +78,8 @@ func EachPlan(pages []*Page, span uint32, fn func(*Plan) error) (err error) {
 
 // Lacks reports whether the task that s seals has no such job.
 func (s *Seal) Lacks(job uint32) bool { return Bits(s.GetAbsent()).has(job) }
+
+// ToldItsNumber reports whether a client of release 0.8 has asked that a task with --reuse be told its number. Such a task shares no steps.
+func (i *Info) ToldItsNumber() bool {
+	return i.GetSpec().GetBundle().GetMentions()[api.TaskVariable] != ""
+}

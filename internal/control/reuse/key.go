@@ -1,6 +1,7 @@
 package reuse
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -48,8 +49,9 @@ func (t tree) vouched(other tree) bool {
 }
 
 // recipeOf hashes what all of a task's steps share.
-func recipeOf(spec *api.TaskSpec, trees [3]tree) key {
-	h := sameness.Of(sameness.Step).Add(spec)
+func recipeOf(info *queue.Info, trees [3]tree) key {
+	// The text keeps out the tasks of release 0.8, whose jobs may hold steps that were told another job's number.
+	h := sameness.Of(sameness.Step).AddBytes(fmt.Append(nil, "numbered", info.ToldItsNumber())).Add(info.GetSpec())
 	for _, t := range trees {
 		h.AddBytes(t.content)
 	}
@@ -69,7 +71,7 @@ func keysOf(b *api.Binding, job *queue.Job) (units []unit, whole key) {
 	words := slices.Concat(program.GetCommand(), b.GetArgs(), program.GetOutputs())
 	begin := func(scope sameness.Scope) *sameness.Hasher {
 		b.Id, b.Dataset = nil, ""
-		if mentions(words, "{job}") || len(inputs) == 0 {
+		if !slices.Contains(b.GetWithheld(), api.JobVariable) || mentions(words, "{job}") || len(inputs) == 0 {
 			b.Id = &api.AttemptID{Job: job.Number}
 		}
 		if mentions(words, "{dataset}") || mentions(words, api.StepName) {

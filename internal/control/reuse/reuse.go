@@ -2,12 +2,14 @@
 //
 // It keeps no table of steps. Both sides' keys are worked out from what the log has of their tasks, so nothing
 // outlives a task, and no pilot's word decides what is the same.
+//
+// A step's key holds all that its program is told, since nothing shows what a program has read. So it holds the job's number,
+// unless the user has waived that with --no-job-number. The task's number is never told, and only tasks with --reuse are built on.
 package reuse
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,8 +23,8 @@ import (
 const (
 	// MaxUnits is the most inputs, or jobs without {input}, that a task with --reuse may have. Each takes 200 bytes while it is planned.
 	MaxUnits = 1_000_000
-	// A search reads so many tasks that asked for reuse too, so many of the user's own that may not have, and so many of their units.
-	mostAlike, mostOwn, mostRead = 10_000, 200, 10 * MaxUnits
+	// A search reads so many tasks that have the recipe, and so many of their units.
+	mostAlike, mostRead = 10_000, 10 * MaxUnits
 )
 
 // A Task is one that has been planned and not yet logged.
@@ -43,7 +45,7 @@ func Plan(ctx context.Context, r pebble.Reader, revoked []string, t Task, emit f
 	if s.trees, err = treesOf(r, t.Info); err != nil {
 		return nil, err
 	}
-	s.recipe = recipeOf(t.Info.GetSpec(), s.trees)
+	s.recipe = recipeOf(t.Info, s.trees)
 	t.Info.Recipe = s.recipe[:]
 	earlier, err := s.candidates()
 	if err == nil && len(earlier) > 0 {
@@ -79,7 +81,6 @@ type source struct {
 	task   uint64
 	job    uint32
 	makers queue.Makers
-	told   bool // its number
 }
 
 // A match is where a unit's steps begin in a source.
@@ -91,7 +92,6 @@ type match struct {
 // An asker is a job of the new task.
 type asker struct {
 	job   uint32
-	told  bool          // its number
 	only  []*api.Reused // see Task.Again
 	units []slot
 	whole *source
@@ -114,8 +114,8 @@ type place struct {
 	unit int
 }
 
-// of returns the places that a committed job of some number may fill. Jobs that a user has made alike differ only by
-// TESS_JOB, so they must not all get one result.
+// of returns the places that a committed job of some number may fill. Jobs that a user has made alike are meant as
+// separate runs, so they must not all get one result.
 func (w *want) of(job uint32) []place {
 	if w == nil {
 		return nil
@@ -150,28 +150,19 @@ func (s *search) goesOn() bool { return len(s.sizes) > 0 && s.seen < mostRead }
 
 // candidates lists the tasks that have the recipe and may be built on, newest first.
 func (s *search) candidates() (tasks []uint64, _ error) {
-	if s.Info.GetSpec().GetBundle().GetMentions()[api.TaskVariable] != "" {
+	if s.Info.ToldItsNumber() {
 		return nil, nil
 	}
 	all, err := queue.WithRecipe(s.r, s.recipe[:], mostAlike)
-	own := 0
-	err = errors.Join(err, queue.List(s.r, s.Info.GetUser(), 0, func(id uint64, _ *queue.Progress) (bool, error) {
-		all, own = append(all, id), own+1
-		return own < mostOwn, nil
-	}))
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(all)
-	for _, id := range slices.Backward(slices.Compact(all)) {
+	for _, id := range all {
 		v, err := queue.Read(s.r, id)
 		if err != nil {
 			return nil, err
 		}
 		if v.Progress.GetCommitted() == 0 || !s.mayBuildOn(v.Progress) {
-			continue
-		}
-		if spec := v.Info.GetSpec(); !v.Info.Reuses() && (spec.GetSoftware() != "" || spec.GetImage() != nil) { // which may have read TESS_TASK
 			continue
 		}
 		trees, err := treesOf(s.r, v.Info)
@@ -180,7 +171,7 @@ func (s *search) candidates() (tasks []uint64, _ error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if recipeOf(v.Info.GetSpec(), trees) == s.recipe && slices.EqualFunc(trees[:], s.trees[:], tree.vouched) {
+		if recipeOf(v.Info, trees) == s.recipe && slices.EqualFunc(trees[:], s.trees[:], tree.vouched) {
 			tasks = append(tasks, id)
 		}
 	}
@@ -196,8 +187,7 @@ func (s *search) mayBuildOn(other *queue.Progress) bool {
 	return s.Info.GetSpec().GetPrivate() || !slices.ContainsFunc(s.Info.GetGroups(), func(group string) bool { return !reads(group) })
 }
 
-// keys also reports whether the job's programs are told its number.
-func (s *search) keys(info *queue.Info, job *queue.Job) (units []unit, whole key, told bool, _ error) {
+func (s *search) keys(info *queue.Info, job *queue.Job) (units []unit, whole key, _ error) {
 	const mostKept = 10_000 // a builder keeps every file that it has read
 	if s.described += len(job.Files); s.builder == nil || s.described > mostKept {
 		s.builder, s.described = binding.NewBuilder(s.r, nil, nil), 0
@@ -206,7 +196,7 @@ func (s *search) keys(info *queue.Info, job *queue.Job) (units []unit, whole key
 	if err == nil {
 		units, whole = keysOf(b, job)
 	}
-	return units, whole, !slices.Contains(b.GetWithheld(), api.JobVariable), err
+	return units, whole, err
 }
 
 // leadSize is the size of a unit's first input, or -1.
@@ -222,8 +212,8 @@ func (s *search) ask(plan *queue.Plan) error {
 	if s.asked += unitsOf(s.Info, plan); s.asked > MaxUnits {
 		return errTooLarge
 	}
-	units, whole, told, err := s.keys(s.Info, queue.NewJob(s.Info, plan, nil))
-	a := &asker{job: plan.GetJob(), told: told, only: plan.GetReused(), units: make([]slot, len(units))}
+	units, whole, err := s.keys(s.Info, queue.NewJob(s.Info, plan, nil))
+	a := &asker{job: plan.GetJob(), only: plan.GetReused(), units: make([]slot, len(units))}
 	add := func(k key, unit int) {
 		s.wants[k] = cmp.Or(s.wants[k], &want{})
 		s.wants[k].places = append(s.wants[k].places, place{a, unit})
@@ -271,8 +261,8 @@ func (s *search) take(v *queue.View, number uint32) error {
 	if winner == nil || makers.Personal && v.Info.GetUser() != s.Info.GetUser() {
 		return nil
 	}
-	units, whole, told, err := s.keys(v.Info, job)
-	src := &source{task: v.ID, job: number, makers: makers, told: told}
+	units, whole, err := s.keys(v.Info, job)
+	src := &source{task: v.ID, job: number, makers: makers}
 	skipped := job.History.GetSkipped()
 	for _, p := range s.wants[whole].of(number) {
 		if len(skipped) == 0 && p.whole == nil && s.allows(p.asker, src) {
@@ -296,9 +286,6 @@ func (s *search) take(v *queue.View, number uint32) error {
 }
 
 func (s *search) allows(a *asker, src *source) bool {
-	if (a.told || src.told) && a.job != src.job {
-		return false
-	}
 	return !s.Again || slices.ContainsFunc(a.only, func(r *api.Reused) bool { return r.GetTask() == src.task && r.GetJob() == src.job })
 }
 

@@ -71,7 +71,7 @@ func (g *grid) job(number int, files []*api.File) *queue.Plan {
 }
 
 func task(user string, groups ...string) *queue.Info {
-	return &queue.Info{User: user, Groups: groups, Spec: &api.TaskSpec{Reuse: true, Program: &api.Program{Command: []string{"ana", "{input}"}}}}
+	return &queue.Info{User: user, Groups: groups, Spec: &api.TaskSpec{Reuse: true, NoJobNumber: true, Program: &api.Program{Command: []string{"ana", "{input}"}}}}
 }
 
 func (g *grid) plan(info *queue.Info, plans []*queue.Plan, emit func(*queue.Plan) error) *api.Reusable {
@@ -214,24 +214,36 @@ func TestOnlyTheirSenderVouchesForFiles(t *testing.T) {
 	g.want("", sending("bob", "code", "tuesday"), "a")
 }
 
-func TestWhatDidNotAskIsReusedOnlyIfAllItsCodeCanBeSearched(t *testing.T) {
-	g := newGrid(t)
-	for _, c := range []struct{ image, want string }{{"", "0-1=1.0:0!|"}, {"alma", "|"}} {
-		imaged := func() *queue.Info {
-			info := task("ada")
-			if c.image != "" {
-				id := g.do(&queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{User: "ada"}}}).ID
-				info.Spec.Image = &api.Upload{
-					Stored: &api.Stored{Object: api.UploadObject(id)}, Manifest: &api.Manifest{Members: []*api.Member{{Name: "image.sif", Hash: []byte(c.image)}}},
-				}
-			}
-			return info
-		}
-		unasked := imaged()
-		unasked.Spec.Reuse = false
-		g.commit(unasked, g.jobs("a b c"))
-		g.want(c.want, imaged(), "a c")
+func TestAJobThatIsToldItsNumberReusesOnlyJobsOfThatNumber(t *testing.T) {
+	g, told := newGrid(t), func() *queue.Info {
+		info := task("ada")
+		info.Spec.NoJobNumber = false
+		return info
 	}
+	g.commit(told(), g.jobs("ac de f"))
+	g.want("0-1=1.0:0|1-2=1.1:0|1-2=1.2:0", told(), "ab cd ef")
+	g.want("||", task("ada"), "ac de f")
+	g.commit(task("ada"), g.jobs("x"))
+	g.want("", told(), "x")
+}
+
+func TestWhatWasToldItsTasksNumberIsNotReused(t *testing.T) {
+	g, unasked := newGrid(t), task("ada")
+	unasked.Spec.Reuse = false
+	g.commit(unasked, g.jobs("a"))
+	g.want("", task("ada"), "a")
+
+	sending := func(mentions map[string]string) *queue.Info {
+		info, id := task("ada"), g.do(&queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{User: "ada"}}}).ID
+		info.Spec.Bundle = &api.Upload{
+			Stored: &api.Stored{Object: api.UploadObject(id)}, Manifest: &api.Manifest{Members: []*api.Member{{Name: "bundle.tar", Hash: []byte("code")}}}, Mentions: mentions,
+		}
+		return info
+	}
+	byOldClient := map[string]string{api.TaskVariable: "run.sh"}
+	g.commit(sending(byOldClient), g.jobs("a"))
+	g.want("", sending(byOldClient), "a")
+	g.want("", sending(nil), "a")
 }
 
 func TestARemovedTaskLeavesNoRow(t *testing.T) {

@@ -63,7 +63,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		return nil, invalid("the command, environment and sweeps take %s, and the limit is %s: send them as a file",
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
-	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), checkColumns(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec), checkSeconds(spec))
+	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), checkColumns(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec), checkSeconds(spec), checkWaiver(spec))
 	if p := frozen.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
 	}

@@ -12,14 +12,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
 )
-
-// Sealed is found in a file of which some part cannot be unpacked here, and so may hold anything.
-const Sealed = ""
 
 const (
 	deepest    = 8         // archives within archives
@@ -63,12 +59,10 @@ type search struct {
 // A sieve looks at all that is written to it.
 type sieve struct {
 	*search
-	tail   []byte
-	binary bool
+	tail []byte
 }
 
 func (s *sieve) Write(p []byte) (int, error) {
-	s.binary = s.binary || bytes.IndexByte(p, 0) >= 0
 	seam := append(s.tail, p[:min(len(p), s.overlap)]...) //nolint:gocritic // the tail is replaced below
 	for _, text := range s.texts {
 		if bytes.Contains(p, []byte(text)) || bytes.Contains(seam, []byte(text)) {
@@ -86,16 +80,11 @@ func (s *sieve) Write(p []byte) (int, error) {
 func (s *search) read(stream io.Reader, depth int) error {
 	seen := &sieve{search: s}
 	r := bufio.NewReaderSize(io.TeeReader(&source{ctx: s.ctx, file: stream}, seen), block)
-	head, _ := r.Peek(header) // any error comes again below
-	script := bytes.HasPrefix(head, []byte("#!")) && !bytes.Contains(head, []byte(zipMark))
-	if depth > deepest || !s.unpack(r, depth+1) {
-		s.found[Sealed] = true
+	if depth <= deepest {
+		s.unpack(r, depth+1)
 	}
 	for {
 		if _, err := r.Discard(block); errors.Is(err, io.EOF) {
-			if script && seen.binary { // it unpacks itself
-				s.found[Sealed] = true
-			}
 			return nil
 		} else if err != nil {
 			return err
@@ -103,9 +92,8 @@ func (s *search) read(stream io.Reader, depth int) error {
 	}
 }
 
-// unpack reports whether it has read all that any program could. What gzip, bzip2 and tar cannot read is
-// damaged, but the other formats have options that their libraries lack.
-func (s *search) unpack(r *bufio.Reader, depth int) bool {
+// unpack searches what can be read of an archive.
+func (s *search) unpack(r *bufio.Reader, depth int) {
 	const tarMark = 257
 	head, _ := r.Peek(header) // the caller meets any error again
 	begins := func(mark string) bool { return bytes.HasPrefix(head, []byte(mark)) }
@@ -122,36 +110,29 @@ func (s *search) unpack(r *bufio.Reader, depth int) bool {
 	case begins("BZh"):
 		_ = s.read(bzip2.NewReader(r), depth)
 	case begins("\xfd7zXZ\x00"):
-		inner, err := xz.NewReader(r)
-		return err == nil && s.read(inner, depth) == nil
-	case begins("\x28\xb5\x2f\xfd"), len(head) > 3 && head[0]>>4 == 5 && string(head[1:4]) == "\x2a\x4d\x18": // or a frame to be skipped
-		inner, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1))
-		if err != nil {
-			return false
+		if inner, err := xz.NewReader(r); err == nil {
+			_ = s.read(inner, depth)
 		}
-		defer inner.Close()
-		return s.read(inner, depth) == nil
-	case slices.ContainsFunc([]string{"\x04\x22\x4d\x18", "\x5d\x00\x00", "LZIP", "7z\xbc\xaf", "\x1f\x9d", "\x89LZO", "Rar!", "hsqs"}, begins):
-		return false // lz4, lzma, lzip, 7-Zip, compress, lzop, RAR and SquashFS
+	case begins("\x28\xb5\x2f\xfd"), len(head) > 3 && head[0]>>4 == 5 && string(head[1:4]) == "\x2a\x4d\x18": // or a frame to be skipped
+		if inner, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1)); err == nil {
+			defer inner.Close()
+			_ = s.read(inner, depth)
+		}
 	case bytes.Contains(head, []byte(zipMark)): // a line for the shell may come first
-		return s.unzip(r, depth)
+		s.unzip(r, depth)
 	}
-	return true
 }
 
-func (s *search) unzip(r io.Reader, depth int) bool {
-	all, err := io.ReadAll(io.LimitReader(r, largestZip))
-	if err != nil || len(all) == largestZip {
-		return false
-	}
+func (s *search) unzip(r io.Reader, depth int) {
+	all, _ := io.ReadAll(io.LimitReader(r, largestZip)) // the caller meets any error again
 	archive, err := zip.NewReader(bytes.NewReader(all), int64(len(all)))
 	if err != nil {
-		return errors.Is(err, zip.ErrFormat)
+		return
 	}
 	for _, member := range archive.File {
-		if inner, err := member.Open(); err != nil || cmp.Or(s.read(inner, depth), inner.Close()) != nil {
-			return false
+		if inner, err := member.Open(); err == nil {
+			_ = s.read(inner, depth)
+			inner.Close()
 		}
 	}
-	return true
 }

@@ -41,9 +41,6 @@ func packed(t *testing.T, name string, data []byte) []byte {
 				io.Writer
 				io.Closer
 			}{member, archive}
-		case "run":
-			data = append([]byte("#!/bin/sh"+strings.Repeat("\n", header)), data...)
-			continue
 		case "skip":
 			data = append([]byte("\x50\x2a\x4d\x18\x00\x00\x00\x00"), data...)
 			continue
@@ -71,13 +68,8 @@ func TestATextIsFoundHoweverItIsPacked(t *testing.T) {
 	}
 }
 
-func TestWhatCannotBeReadIsNotTakenToHoldNothing(t *testing.T) {
+func TestAReadThatFailsIsNotTakenForADamagedArchive(t *testing.T) {
 	text := bytes.Repeat([]byte("some text"), 100)
-	for _, file := range [][]byte{packed(t, strings.Repeat("gz.", deepest+1), text), packed(t, "xz", text)[:30], packed(t, "gz.run", text), packed(t, "pyz.run", text), []byte("LZIP")} {
-		if found, err := Find(t.Context(), bytes.NewReader(file), "needle"); err != nil || !found[Sealed] {
-			t.Errorf("found %v: %v", found, err)
-		}
-	}
 	if _, err := Find(t.Context(), iotest.TimeoutReader(bytes.NewReader(packed(t, "gz", text))), "needle"); !errors.Is(err, iotest.ErrTimeout) {
 		t.Errorf("a read that fails once gives %v", err)
 	}

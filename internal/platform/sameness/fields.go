@@ -40,7 +40,7 @@ const (
 // which is safe but may prevent all reuse, so a test asks for a line here.
 var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals // never changed
 	"TaskSpec": {
-		always: "program needs",
+		always: "program needs no_job_number",
 		ignored: "bundle image software " + // by their content: see package reuse
 			"datasets files_per_job size_per_job count jobs each max_jobs input_tasks glob gather with friends " + // by the bindings that they lead to
 			"name no_hold private after skip_failed skip_failed_percent text hard_time priority keeping reuse",

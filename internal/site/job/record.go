@@ -93,7 +93,7 @@ func (r record) check(failed bool) error {
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
 	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(r.a.rewrites...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
-		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.checkNumber(), r.leftRead(failed))
+		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
 }
 
 // missedNames fails an untraced run if its sandbox lacks a name that the machine has gained. The folder above its software

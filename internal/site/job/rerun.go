@@ -13,8 +13,8 @@ import (
 )
 
 // runUnstopped repeats a run for as long as the grid spoils it in a way that must not count against the job: by a stop of ours,
-// by lending a process to a debugger, by an earlier step's folders, by withholding the job's number, or by holding up reads of ever more inputs.
-// Each stop needs a new save, the next three happen once, and the inputs are so many, so there is an end to that.
+// by lending a process to a debugger, by an earlier step's folders, or by holding up reads of ever more inputs.
+// Each stop needs a new save, the next two happen once, and the inputs are so many, so there is an end to that.
 // It also repeats one, once for each sent file, to learn whether the program or the disk has changed that.
 func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]outputs.File, error)) ([]outputs.File, error) {
 	for {
@@ -27,8 +27,6 @@ func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]outputs.File, 
 			a.runner.debuggers.add(a.b.GetId().GetTask())
 		} else if names, doubted := errors.AsType[workdir.RewrittenError](err); doubted {
 			a.rewrites = append(a.rewrites, names...)
-		} else if errors.Is(err, errNeedsNumber) {
-			a.env, a.progress.Unvetted = a.plan.TellJob(a.env), true
 		} else if !errors.Is(err, pace.ErrStopped) && !errors.Is(err, outputs.ErrLeftOver) && (!gaveUp || !a.stopped && a.meter.Abandoned.Reach() <= reach) {
 			return files, err
 		}

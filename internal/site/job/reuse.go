@@ -3,7 +3,6 @@ package job
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
@@ -19,8 +18,6 @@ type reusing struct {
 	whole  *api.Reused    // if all of the job has been taken from another
 	hidden []outputs.File // which that one had
 	site   siteNotes
-
-	searched sync.Map // the names that checkNumber has passed
 }
 
 func (r *reusing) offers() []*api.Offer { return r.a.b.GetReuse().GetOffers() }

@@ -89,9 +89,6 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		a.runner.debuggers.prepare(a.box, a.b)
 		a.box.NotesSystem = a.reusing.notesSystem()
 	}
-	if a.plan.WithholdsJob() && !a.box.Traces() && a.box.ShowsSite() { // nobody would see which programs it runs
-		return ending{}, errNeedsNumber
-	}
 	a.progress.Untraced = a.progress.Untraced || !a.box.Traces()
 	record := a.startRecord(ctx)
 	w, err := a.newWatch(saveAfter, record)

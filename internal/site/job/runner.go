@@ -73,7 +73,6 @@ type Runner struct {
 	disk      diskWatch
 	debuggers debuggers
 	silences  silences
-	searched  searched
 	cfg       Config
 	streams   stream.Server
 	store     *local.Store

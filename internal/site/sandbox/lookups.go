@@ -49,11 +49,6 @@ func (l siteLedger) linked(link, target string) {
 	l.links[filepath.Clean(link)] = l.behindLinks(target)
 }
 
-// openedMark begins the record of a file that was read or run.
-const openedMark = "O"
-
-func (l siteLedger) opened(path string) { _, _ = l.Write([]byte(openedMark + path + "\x00")) } // which cannot fail
-
 func (l siteLedger) behindLinks(path string) string {
 	clean := filepath.Clean(path)
 	for at := clean; len(at) > 1 && len(l.links) > 0; at = filepath.Dir(at) {
@@ -90,22 +85,14 @@ func (l *lookups) Write(p []byte) (int, error) {
 
 // SiteLookups returns the names that the last program has looked up in the site's folders, as far as it was traced, and when it
 // started. The name of a folder that it has listed ends in a slash. During Run, it must follow Flush.
-func (c *Sandbox) SiteLookups() (names []string, began time.Time) { return c.siteRecords("") }
-
-// SiteOpened returns those of them that it has opened to read, or has run.
-func (c *Sandbox) SiteOpened() []string {
-	names, _ := c.siteRecords(openedMark)
-	return names
-}
-
-func (c *Sandbox) siteRecords(mark string) (names []string, began time.Time) {
+func (c *Sandbox) SiteLookups() (names []string, began time.Time) {
 	l := cmp.Or(c.lookups.Load(), &lookups{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	own := slices.AppendSeq([]string{c.dir}, maps.Keys(c.tenant.Software))
 	for record := range bytes.SplitAfterSeq(l.records, []byte{0}) {
 		path, listed := trace.Listed(record)
-		if !bytes.HasPrefix(record, []byte(mark)) || !bytes.HasSuffix(record, []byte{0}) || slices.ContainsFunc(own, func(folder string) bool { return within(filepath.Clean(path), folder) }) {
+		if !bytes.HasSuffix(record, []byte{0}) || slices.ContainsFunc(own, func(folder string) bool { return within(filepath.Clean(path), folder) }) {
 			continue
 		}
 		if path = strings.TrimRight(path, "/"); listed {

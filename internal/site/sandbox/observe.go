@@ -72,7 +72,6 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 		}
 		site = os.NewFile(uintptr(fd), "lookups")
 		noted := siteLedger{d.Run.Site, site, map[string]string{}}
-		opts.Opened = noted.opened
 		opts.Linked, opts.Ledger = noted.linked, io.MultiWriter(noted, cmp.Or(opts.Ledger, io.Discard))
 	}
 	if len(k.rebuilt) > 0 {

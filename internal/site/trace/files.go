@@ -175,7 +175,7 @@ func (t *tracer) listed(th *thread, result int64) {
 
 func opens(p place, flags func(*thread) int) func(*tracer, *thread, int64) {
 	return func(t *tracer, th *thread, result int64) {
-		kind := opened
+		kind := found
 		if t.ledger != nil && flags(th)&(unix.O_WRONLY|unix.O_RDWR|unix.O_CREAT) != 0 && flags(th)&unix.O_TMPFILE != unix.O_TMPFILE {
 			kind = written
 		}

@@ -13,7 +13,6 @@ const (
 	found   kind = 'F'
 	written kind = 'W' // made, or opened for writing
 	listed  kind = 'L'
-	opened  kind = 'O' // which the ledger has as found
 	// incomplete is the last record, and has the reason in place of a path.
 	incomplete kind = '!'
 )
@@ -55,13 +54,6 @@ func (t *tracer) record(k kind, path string) {
 	}
 	record := string(k) + path + "\x00"
 	if l.written[record] {
-		return
-	}
-	if k == opened {
-		if l.written[record] = true; t.Opened != nil {
-			t.Opened(path)
-		}
-		t.record(found, path)
 		return
 	}
 	if l.size += len(record); l.size > largestLedger && k != incomplete {

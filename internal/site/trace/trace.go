@@ -46,8 +46,6 @@ type Options struct {
 	Ledger io.Writer
 	// Linked, if set, hears of each symbolic link that the program makes. A relative target is taken from its working folder.
 	Linked func(link, target string)
-	// Opened, if set beside Ledger, hears once of each name that the program has opened to read, or has run.
-	Opened func(path string)
 	// Shared says that the program has no namespaces. Its System V objects are then removed when it has ended.
 	Shared bool
 	// NoLoans keeps a debugger from a process that has crashed, which then stays traced.
@@ -479,10 +477,10 @@ func (t *tracer) replaced(th *thread) {
 		caller = t.threads[int(former)]
 		delete(t.threads, caller.id)
 	}
-	if t.record(opened, caller.name); t.ledger != nil { // the kernel opens a script's interpreter, and makes that the first argument
+	if t.record(found, caller.name); t.ledger != nil { // the kernel opens a script's interpreter, and makes that the first argument
 		args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", th.id))
 		first, _, _ := strings.Cut(string(args), "\x00")
-		t.record(opened, first)
+		t.record(found, first)
 	}
 	th.call, th.finishing, t.started = nil, nil, true
 }

@@ -267,6 +267,7 @@ def map(
     given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}", "preview": True}
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
+    given["no_job_number"] = bool(options.get("reuse"))  # as at home, where a function has none
     given |= {**options, "dataset": dataset, "software": software}
     delivery = {name: given.pop(name, None) for name in ("deliver", "drop_copies")}  # is of the joined result
     if any(value not in (None, False) for value in delivery.values()):  # so that a refusal comes before any job runs

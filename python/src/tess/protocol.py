@@ -7,8 +7,7 @@ import select
 import sys
 from collections.abc import Callable, Generator
 
-# Not spelt out, since a sent file that names these is reused only by jobs of the same number.
-_JOB, STEP = (f"TESS_{name}" for name in ("JOB", "STEP"))
+STEP = "TESS_STEP"
 
 
 def steps() -> Generator[list[str], None, None]:
@@ -41,7 +40,7 @@ def steps_while(fit: Callable[[], bool]) -> Generator[list[str], None, None]:
                 return
             step = dict(zip(["job", "slice", "first", "last", "input"], line.split(" ", 4), strict=True))
             if (job := step.pop("job")) != "-1":  # or it is withheld
-                os.environ[_JOB] = job
+                os.environ["TESS_JOB"] = job
             step |= {value: os.fsdecode(answers.readline()).removesuffix("\n") for value in names.split()}
             sys.argv[:] = [name, *(_fill(word, step) for word in arguments)]
             yield sys.argv[1:]

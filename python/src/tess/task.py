@@ -164,6 +164,7 @@ class Inputs(Needs, total=False):
     skip_failed: int | str
     no_hold: bool
     reuse: bool
+    no_job_number: bool
     private: bool
 
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -19,15 +18,14 @@ import (
 type Plan struct {
 	b      *api.Binding
 	Words  []string
-	Listed api.Steps    // the steps of the binding's inputs
-	base   int          // the job's number for the first of those
-	told   *atomic.Bool // see TellJob
+	Listed api.Steps // the steps of the binding's inputs
+	base   int       // the job's number for the first of those
 }
 
 // New reads a binding.
 func New(b *api.Binding) Plan {
 	return Plan{
-		b: b, told: new(atomic.Bool), Words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()),
+		b: b, Words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()),
 		Listed: api.StepsOf(b.GetProgram(), b.GetArgs(), inputSizes(b)), base: int(b.GetPiece().GetFirstInputStep()),
 	}
 }

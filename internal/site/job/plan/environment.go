@@ -38,11 +38,7 @@ func Environment(b *api.Binding) []string {
 	env = append(env, "TESS_CORES="+cores, fmt.Sprint("TESS_TASK=", id.GetTask()),
 		fmt.Sprint("TESS_JOB=", id.GetJob()), fmt.Sprint("TESS_PIECE=", id.GetPiece()), fmt.Sprint("TESS_ATTEMPT=", id.GetAttempt()))
 	for i, setting := range env {
-		switch name, _, _ := strings.Cut(setting, "="); {
-		case !slices.Contains(b.GetWithheld(), name):
-		case name == api.JobVariable: // atoi and its like, which cannot fail, then get the number and not 0
-			env[i] = setting + ":" + api.Withheld
-		default:
+		if name, _, _ := strings.Cut(setting, "="); slices.Contains(b.GetWithheld(), name) {
 			env[i] = name + "=" + api.Withheld
 		}
 	}
@@ -74,36 +70,16 @@ func SoftwarePath(s *api.Shown) string { return cmp.Or(s.GetEnv()["PATH"], s.Get
 
 // ForResident leaves out the variables that would go stale in a program that outlives its attempt.
 func ForResident(env []string) []string {
-	env = slices.Clone(env)
-	if i := slices.IndexFunc(env, withholdsJob); i >= 0 {
-		env[i] = api.JobVariable + "=" + api.Withheld
-	}
-	return slices.DeleteFunc(env, func(setting string) bool {
-		name, value, _ := strings.Cut(setting, "=")
-		return value != api.Withheld && slices.Contains([]string{"TESS_JOB", "TESS_PIECE", "TESS_ATTEMPT"}, name)
+	return slices.DeleteFunc(slices.Clone(env), func(setting string) bool {
+		name, _, _ := strings.Cut(setting, "=")
+		return slices.Contains([]string{api.JobVariable, "TESS_PIECE", "TESS_ATTEMPT"}, name)
 	})
-}
-
-func withholdsJob(setting string) bool {
-	return strings.HasPrefix(setting, api.JobVariable+"=") && strings.HasSuffix(setting, api.Withheld)
 }
 
 // ResidentJob is the job's number as a program that stays up is told it, which is -1 if that is withheld.
 func (p Plan) ResidentJob() int64 {
-	if p.WithholdsJob() {
+	if slices.Contains(p.b.GetWithheld(), api.JobVariable) {
 		return -1
 	}
 	return int64(p.b.GetId().GetJob())
-}
-
-// WithholdsJob reports whether programs are not told the job's number.
-func (p Plan) WithholdsJob() bool {
-	return slices.Contains(p.b.GetWithheld(), api.JobVariable) && !p.told.Load()
-}
-
-// TellJob ends that, and returns an environment with the number in it.
-func (p Plan) TellJob(env []string) []string {
-	p.told.Store(true)
-	env = slices.DeleteFunc(slices.Clone(env), withholdsJob)
-	return append(env, fmt.Sprint(api.JobVariable, "=", p.b.GetId().GetJob()))
 }
