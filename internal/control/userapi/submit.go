@@ -154,6 +154,9 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
 		t.info.Sparse = len(t.seal.GetAbsent()) > 0
+		if t.info.GetSpec().GetNoJobNumber() && !svc.Known(queue.Ruled) {
+			return earlier, frontend.ErrUpgrading
+		}
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err
 		}

@@ -49,15 +49,8 @@ func (h *Hasher) AddBytes(text []byte) *Hasher {
 
 // Add takes in a message.
 func (h *Hasher) Add(m proto.Message) *Hasher {
-	switch known := m.(type) {
-	case *api.File:
-		h.unhashed = h.unhashed || len(known.GetHash()) == 0 && h.scope != Process // which goes by its id too
-	case *api.Needs:
-		forReuse := func(tag string) bool { return tag == api.NightsTag || tag == api.MendedTag } // which asking for it adds
-		if slices.ContainsFunc(known.GetTags(), forReuse) {
-			known = proto.CloneOf(known)
-			known.Tags, m = slices.DeleteFunc(known.Tags, forReuse), known
-		}
+	if file, is := m.(*api.File); is {
+		h.unhashed = h.unhashed || len(file.GetHash()) == 0 && h.scope != Process // which goes by its id too
 	}
 	r := m.ProtoReflect()
 	for _, f := range fieldsOf(r.Descriptor()) {
