@@ -873,6 +873,7 @@ type Program struct {
 	Preview         bool                   `protobuf:"varint,151,opt,name=preview,proto3" json:"preview,omitempty"`                                        // with entries: early ranges are short, and spread over the datasets and files. Only a hint.
 	SampleStretches uint32                 `protobuf:"varint,152,opt,name=sample_stretches,json=sampleStretches,proto3" json:"sample_stretches,omitempty"` // in how many stretches of each file; the leader sets it
 	CutsStretches   bool                   `protobuf:"varint,153,opt,name=cuts_stretches,json=cutsStretches,proto3" json:"cuts_stretches,omitempty"`       // entries_per_step cuts each of those by itself; the leader sets it
+	SeedsPerFile    uint32                 `protobuf:"varint,930,opt,name=seeds_per_file,json=seedsPerFile,proto3" json:"seeds_per_file,omitempty"`        // with entries and {seed}: the most ranges of a file. The leader sets a default.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1066,6 +1067,13 @@ func (x *Program) GetCutsStretches() bool {
 		return x.CutsStretches
 	}
 	return false
+}
+
+func (x *Program) GetSeedsPerFile() uint32 {
+	if x != nil {
+		return x.SeedsPerFile
+	}
+	return 0
 }
 
 // Claims is the signed content of every token.
@@ -1620,7 +1628,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\x96\x06\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\xbd\x06\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1651,7 +1659,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06sample\x18\x96\x01 \x01(\x01R\x06sample\x12\x19\n" +
 	"\apreview\x18\x97\x01 \x01(\bR\apreview\x12*\n" +
 	"\x10sample_stretches\x18\x98\x01 \x01(\rR\x0fsampleStretches\x12&\n" +
-	"\x0ecuts_stretches\x18\x99\x01 \x01(\bR\rcutsStretches\x1a6\n" +
+	"\x0ecuts_stretches\x18\x99\x01 \x01(\bR\rcutsStretches\x12%\n" +
+	"\x0eseeds_per_file\x18\xa2\a \x01(\rR\fseedsPerFile\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x06\n" +

@@ -2503,6 +2503,7 @@ type Seeds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	UserKey       uint64                 `protobuf:"fixed64,930,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"` // if set, they count in that user's own order of the numbers above SharedSeeds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2547,6 +2548,13 @@ func (x *Seeds) GetKey() uint64 {
 func (x *Seeds) GetFirst() uint64 {
 	if x != nil {
 		return x.First
+	}
+	return 0
+}
+
+func (x *Seeds) GetUserKey() uint64 {
+	if x != nil {
+		return x.UserKey
 	}
 	return 0
 }
@@ -3714,10 +3722,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\tSameSteps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"/\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"K\n" +
 	"\x05Seeds\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\x04R\x05first\"I\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x1a\n" +
+	"\buser_key\x18\xa2\a \x01(\x06R\auserKey\"I\n" +
 	"\vNamedInputs\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x0e.tess.v1.InputR\x06inputs\"q\n" +

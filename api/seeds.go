@@ -5,10 +5,18 @@ import (
 	"encoding/binary"
 )
 
-// MaxSeed is the largest that Pythia takes. The least is 1, since ROOT and Pythia take 0 for the time of day.
-const MaxSeed = seedBase * seedBase
+// How seeds are shared out is told in internal/control/queue/seeds.go.
+const (
+	// MaxSeed is the largest that Pythia takes. The least is 1, since ROOT and Pythia take 0 for the time of day.
+	MaxSeed = seedBase * seedBase
+	// SharedSeeds are given once on a grid, and OwnSeeds once to each of its users.
+	SharedSeeds = MaxSeed - OwnSeeds
+	OwnSeeds    = ownBase * ownBase
+	// DefaultSeedsPerFile is that of Program.SeedsPerFile.
+	DefaultSeedsPerFile = 100
 
-const seedBase = 30_000
+	seedBase, ownBase = 30_000, 24_000
+)
 
 // These are the names of placeholders, without their braces.
 const (
@@ -20,15 +28,22 @@ const (
 	StepName = "tess.step"
 )
 
-// Of returns the seed of one of a job's steps. It shuffles each MaxSeed numbers in a row with a Feistel network,
-// so that none of them share a seed, and neighbours' seeds are unrelated.
-func (s *Seeds) Of(step int) uint64 {
-	n := s.GetFirst() + uint64(step)
-	left, right := n%MaxSeed/seedBase, n%seedBase
-	for round := range uint64(4) {
-		text, _ := binary.Append(nil, binary.LittleEndian, []uint64{s.GetKey(), n / MaxSeed, round, right})
-		sum := sha256.Sum256(text)
-		left, right = right, (left+binary.LittleEndian.Uint64(sum[:])%seedBase)%seedBase
+// Of returns one of a job's seeds, counted from 0. Neighbours are unrelated, since programs seed a second generator with the next number.
+func (s *Seeds) Of(i int) uint64 {
+	n := s.GetFirst() + uint64(i)
+	if s.GetUserKey() != 0 {
+		n = SharedSeeds + shuffle(ownBase, s.GetUserKey(), n)
 	}
-	return left*seedBase + right + 1
+	return shuffle(seedBase, s.GetKey(), n) + 1
+}
+
+// shuffle is a Feistel network, which puts each base² numbers in a row into another order of those from 0.
+func shuffle(base, key, n uint64) uint64 {
+	left, right := n/base%base, n%base
+	for round := range uint64(4) {
+		text, _ := binary.Append(nil, binary.LittleEndian, []uint64{key, n / base / base, round, right})
+		sum := sha256.Sum256(text)
+		left, right = right, (left+binary.LittleEndian.Uint64(sum[:])%base)%base
+	}
+	return left*base + right
 }

@@ -16,3 +16,10 @@ func TestSeedsOfOneKeyNeverRepeat(t *testing.T) {
 		t.Errorf("the next lap has the same order")
 	}
 }
+
+// Stored tasks and older pilots rest on these.
+func TestSeedsAreThoseOfRelease08(t *testing.T) {
+	if got := (&Seeds{Key: 7, First: MaxSeed - 1}); got.Of(0) != 345190281 || got.Of(5) != 121762668 {
+		t.Errorf("they are %d and %d", got.Of(0), got.Of(5))
+	}
+}

@@ -185,6 +185,7 @@ func describeJob(out *table, t target, job client.Job) {
 	for _, input := range job.GetInputs() {
 		out.row("Input", input)
 	}
+	out.pair("Seeds", strings.Trim(fmt.Sprint(job.GetSeeds()), "[]"))
 	describeReused(out, job.Job)
 	for _, skipped := range job.GetSkipped() {
 		out.row("Left out", skipped.Describe())

@@ -62,6 +62,7 @@ type taskOptions struct {
 	Slices       uint32         `yaml:"slices"`
 	Entries      string         `yaml:"entries"`
 	PerStep      uint64         `yaml:"entries-per-step"`
+	SeedsPerFile uint32         `yaml:"seeds-per-file"`
 	Sample       string         `yaml:"sample"`
 	Preview      bool           `yaml:"preview"`
 	StayUp       bool           `yaml:"stay-up"`
@@ -140,6 +141,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Var(&o.Columns, "columns", "stage only these `NAMES` or patterns of the --entries tree, or of Events, as in nMuon,Muon_*; a hint; without --stream, paths fetch what is read, and a job that waits for them runs again on copies (default: learned, with --stream)")
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
+	f.Uint32Var(&o.SeedsPerFile, "seeds-per-file", 0, fmt.Sprintf("with --entries and {seed}: set aside `N` seeds for each file, which can then have so many ranges (default %d)", api.DefaultSeedsPerFile))
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
 	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, evenly spread (default all)")
 	f.BoolVar(&o.Preview, "preview", false, "with --entries, begin with short ranges, spread over the datasets and files, so that tess partial soon has a fair picture")
@@ -210,7 +212,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
-			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp, Sample: sample, Preview: o.Preview, WholeReads: o.WholeReads,
+			Entries: o.Entries, EntriesPerStep: o.PerStep, SeedsPerFile: o.SeedsPerFile, StayUp: o.StayUp, Sample: sample, Preview: o.Preview, WholeReads: o.WholeReads,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
 		},
 	}

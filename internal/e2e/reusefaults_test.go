@@ -49,7 +49,7 @@ func TestEveryEntryCountsOnceWhileNodesFailUnderReuse(t *testing.T) {
 		}
 		files = slices.Sorted(slices.Values(append(files, added...)))
 		g.Run("dataset", "add", "d", "d/")
-		task := g.Run("submit", "--reuse", "--dataset", "d", "--files-per-job", fmt.Sprint(2+random.IntN(5)), "--entries", "Events", "--save-every", "1s",
+		task := g.Run("submit", "--reuse", "--no-job-number", "--dataset", "d", "--files-per-job", fmt.Sprint(2+random.IntN(5)), "--entries", "Events", "--save-every", "1s",
 			"--output", "out", "--merge", joinParts, "--", "sh", "-c", `sleep 0.2; echo "d/${0##*/},$1,$2 `+newMark+`" | tee out`, "{input}", "{first}", "{last}")
 		if fault != nil {
 			fault()

@@ -67,6 +67,7 @@ type Job struct {
 	Labels  map[string]string `json:"labels,omitempty"`
 	Meta    map[string]string `json:"meta,omitempty"`
 	Inputs  []string          `json:"inputs"`
+	Seeds   []uint32          `json:"seeds,omitempty"`   // as in api.Job
 	MadeBy  uint64            `json:"made_by,omitempty"` // the task or retry whose Code made its files
 	Sent    string            `json:"sent,omitempty"`    // as in that Code
 	Files   []File            `json:"files,omitempty"`
@@ -101,7 +102,7 @@ func Attempt(job *api.Job) *api.Attempt {
 func Describe(job *api.Job, lineage *api.Lineage, files []File, cut []string) Job {
 	entry := Job{
 		Job: job.GetJob(), State: job.GetState(), Reason: job.GetReason(), Dataset: job.GetDataset(),
-		Labels: job.GetLabels(), Meta: job.GetMeta(), Inputs: append([]string{}, job.GetInputs()...), Files: files, Cut: cut,
+		Labels: job.GetLabels(), Meta: job.GetMeta(), Inputs: append([]string{}, job.GetInputs()...), Seeds: job.GetSeeds(), Files: files, Cut: cut,
 	}
 	if job.GetRemoved() {
 		entry.Reason = "its outputs have been removed"

@@ -72,6 +72,14 @@ def test_seeds_differ_and_the_witness_has_the_same():
     assert len({seed for task in tasks for seed in task.result()["seeds"]}) == 40
 
 
+def test_ranges_that_share_a_seed_have_generators_of_their_own():
+    one, other = (tess.Chunk(file_seed=1, entropy=(task, 0, 0)) for task in (1, 2))
+    assert one.seed == other.seed
+    assert len({one.rng.random(), one.rng.random(), other.rng.random()}) == 3
+    tasks = [tess.map(lambda events, chunk: {chunk.entropy}, "real", check=False) for _ in range(2)]
+    assert len(tasks[0].result()) > 1 and tasks[0].result().isdisjoint(tasks[1].result())
+
+
 def test_a_reused_map_has_its_chunk_and_no_seed():
     assert tess.map(lambda events, chunk: {chunk.dataset}, "real", reuse=True).result() == {"real"}
     with pytest.raises(tess.TaskFailed, match="has no seeds"):

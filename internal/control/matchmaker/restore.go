@@ -108,6 +108,7 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 	if f := found.Forgotten; f != nil {
 		if lost.Versions = f.Spent.Versions; f.Whole {
 			lost = f.Spent
+			lost.Whole = true
 		}
 	}
 	latest := cmp.Or(found.Forgotten, found)
@@ -116,6 +117,7 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 		wishes = wishes.Unknown()
 	}
 	lost.Paced, lost.Wishes = latest.Registry.AllReported(queue.Oldest), wishes.Since(found.Spent.Wishes)
+	lost.Ruled = latest.Registry.AllReported(queue.Ruled)
 	return queue.EncodeRestored(founded, lost, rand.Uint64)
 }
 

@@ -157,6 +157,9 @@ func (s *step) start(c *Start) error {
 	info := &Info{}
 	s.Get(infoKey(t.ID), info)
 	if c.GetInfo() != nil {
+		if err := s.checkSeeds(t.User, c.GetSeal()); err != nil {
+			return err
+		}
 		gain := &Info{User: t.User, Total: c.GetInfo().GetTotal() - 1}
 		if err := s.checkRoom(gain, c.GetMaxQueued(), c.GetMaxQueuedPerUser()); err != nil && gain.GetTotal() > 0 {
 			return record.Refuse(record.ErrFull, "%v", err)
@@ -192,7 +195,7 @@ func (s *step) start(c *Start) error {
 			}
 		}
 		info = c.GetInfo()
-		s.counters.takeSeeds(info, c.GetSeal().GetSeeds())
+		s.giveSeeds(info, c.GetSeal())
 		t = s.readmit(t, info)
 		s.arrange(t, c.GetSeal())
 	} else {

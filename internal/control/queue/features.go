@@ -27,7 +27,8 @@ func (q *Queue) Needed() uint32 {
 // past08 reports whether release 0.8 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past08() bool {
 	return c.GetVersion() == formatPast08 ||
-		c.GetSubmit().GetInfo().GetSpec().GetNoJobNumber()
+		c.GetSubmit().GetInfo().GetSpec().GetNoJobNumber() ||
+		c.GetSubmit().GetInfo().GetSpec().GetProgram().GetSeedsPerFile() > 0 || c.GetSubmit().GetSeal().GetSeedsKey() != 0 || c.GetStart().GetSeal().GetSeedsKey() != 0 || c.GetRestored().GetSkipsSeeds()
 }
 
 // past07 is the same for release 0.7. With past06, it gives the commands of old logs the formats that they had when they were first applied.

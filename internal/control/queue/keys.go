@@ -24,6 +24,8 @@ func listKeys(user string) record.Key { return record.Key("qu").Text(user) }
 
 func keyedKey(user, key string) record.Key { return record.Key("qk").Text(user).Text(key) } // Keyed
 
+func seedKeys() record.Key { return record.Key("qg") } // + user: SeedAccount
+
 // controlKeys is followed by the digest of a Control that has a key, and holds a Keyed with the number of jobs that it changed.
 func controlKeys(task uint64) record.Key { return record.Key("qd").U64(task) }
 

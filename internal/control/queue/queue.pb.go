@@ -2243,6 +2243,7 @@ type Seal struct {
 	Held          []byte                 `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`                                           // bit j: a retry takes job j over, and it stays held
 	KeepsJobHolds bool                   `protobuf:"varint,80,opt,name=keeps_job_holds,json=keepsJobHolds,proto3" json:"keeps_job_holds,omitempty"` // so does one that is blocked here, and a hold that the grid put on its task is dropped
 	Seeds         uint64                 `protobuf:"varint,300,opt,name=seeds,proto3" json:"seeds,omitempty"`                                       // so many numbers are taken from Counters.seeds, and replace Info.seeds
+	SeedsKey      uint64                 `protobuf:"fixed64,930,opt,name=seeds_key,json=seedsKey,proto3" json:"seeds_key,omitempty"`                // that of a grid which has given no seeds yet. Without it they are taken as in release 0.8.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2308,6 +2309,13 @@ func (x *Seal) GetKeepsJobHolds() bool {
 func (x *Seal) GetSeeds() uint64 {
 	if x != nil {
 		return x.Seeds
+	}
+	return 0
+}
+
+func (x *Seal) GetSeedsKey() uint64 {
+	if x != nil {
+		return x.SeedsKey
 	}
 	return 0
 }
@@ -4587,17 +4595,19 @@ func (x *TrimTombstones) GetNumbers() []uint64 {
 
 // Restored is the first command after a backup is restored.
 type Restored struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"`                    // also skips dataset versions, lifts tombstones of the lost history, and forgets unused reservations
-	FoundedMs     int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"` // when the grid was made, which all of its backups agree on
-	Seeds         *api.Seeds             `protobuf:"bytes,3,opt,name=seeds,proto3" json:"seeds,omitempty"`                           // the next that a task is to get
-	RangeSeeds    *api.Seeds             `protobuf:"bytes,5,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"`
-	Versions      uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"`                                                                                         // the highest of a dataset that the lost history is known to have given
-	Paced         bool                   `protobuf:"varint,6,opt,name=paced,proto3" json:"paced,omitempty"`                                                                                               // its leaders kept to VersionWait, as those of release 0.7 did not
-	KeepsMs       map[uint64]int64       `protobuf:"bytes,7,rep,name=keeps_ms,json=keepsMs,proto3" json:"keeps_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by task, where the lost history has put an expiry off, or may have; 0 is for ever
-	Shares        []*catalog.Header      `protobuf:"bytes,8,rep,name=shares,proto3" json:"shares,omitempty"`                                                                                              // the versions whose readers it has changed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Thorough          bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"`                    // also skips dataset versions, lifts tombstones of the lost history, and forgets unused reservations
+	FoundedMs         int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"` // when the grid was made, which all of its backups agree on
+	Seeds             *api.Seeds             `protobuf:"bytes,3,opt,name=seeds,proto3" json:"seeds,omitempty"`                           // the next that a task is to get
+	RangeSeeds        *api.Seeds             `protobuf:"bytes,5,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"`
+	Versions          uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"`                                                                                         // the highest of a dataset that the lost history is known to have given
+	Paced             bool                   `protobuf:"varint,6,opt,name=paced,proto3" json:"paced,omitempty"`                                                                                               // its leaders kept to VersionWait, as those of release 0.7 did not
+	KeepsMs           map[uint64]int64       `protobuf:"bytes,7,rep,name=keeps_ms,json=keepsMs,proto3" json:"keeps_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by task, where the lost history has put an expiry off, or may have; 0 is for ever
+	Shares            []*catalog.Header      `protobuf:"bytes,8,rep,name=shares,proto3" json:"shares,omitempty"`                                                                                              // the versions whose readers it has changed
+	SkipsSeeds        bool                   `protobuf:"varint,930,opt,name=skips_seeds,json=skipsSeeds,proto3" json:"skips_seeds,omitempty"`                                                                 // its leaders kept to the pace of SeedAccounts, which are moved on
+	ClosesSharedSeeds bool                   `protobuf:"varint,931,opt,name=closes_shared_seeds,json=closesSharedSeeds,proto3" json:"closes_shared_seeds,omitempty"`                                          // it is not known how many of those it gave
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Restored) Reset() {
@@ -4684,6 +4694,20 @@ func (x *Restored) GetShares() []*catalog.Header {
 		return x.Shares
 	}
 	return nil
+}
+
+func (x *Restored) GetSkipsSeeds() bool {
+	if x != nil {
+		return x.SkipsSeeds
+	}
+	return false
+}
+
+func (x *Restored) GetClosesSharedSeeds() bool {
+	if x != nil {
+		return x.ClosesSharedSeeds
+	}
+	return false
 }
 
 // ArchiveVisits closes the number under which visits are filed, if that is the only one. Otherwise it
@@ -5015,14 +5039,15 @@ type Counters struct {
 	NowMs        int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // of the last command
 	// Age is the time for which the queue has had a leader, in milliseconds. Timers run on it, so neither a clock
 	// that jumps nor a grid that was down for a week can fail a job or tombstone an upload.
-	Age             int64      `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
-	Weeks           []uint32   `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
-	VisitArchives   uint64     `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
-	VisitsClosedAge int64      `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
-	UsageArchives   uint64     `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
-	DroppedCopies   uint64     `protobuf:"varint,140,opt,name=dropped_copies,json=droppedCopies,proto3" json:"dropped_copies,omitempty"`
-	Seeds           *api.Seeds `protobuf:"bytes,300,opt,name=seeds,proto3" json:"seeds,omitempty"`                             // the next that a task would get
-	RangeSeeds      *api.Seeds `protobuf:"bytes,570,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"` // likewise, for one that goes by entries
+	Age             int64        `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Weeks           []uint32     `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
+	VisitArchives   uint64       `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
+	VisitsClosedAge int64        `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
+	UsageArchives   uint64       `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
+	DroppedCopies   uint64       `protobuf:"varint,140,opt,name=dropped_copies,json=droppedCopies,proto3" json:"dropped_copies,omitempty"`
+	Seeds           *api.Seeds   `protobuf:"bytes,300,opt,name=seeds,proto3" json:"seeds,omitempty"`                             // the next that a task would get
+	RangeSeeds      *api.Seeds   `protobuf:"bytes,570,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"` // likewise, for one of release 0.8 that goes by entries
+	FirstSeeds      *SeedAccount `protobuf:"bytes,930,opt,name=first_seeds,json=firstSeeds,proto3" json:"first_seeds,omitempty"` // of a user who has taken none of their own
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -5148,6 +5173,66 @@ func (x *Counters) GetRangeSeeds() *api.Seeds {
 	return nil
 }
 
+func (x *Counters) GetFirstSeeds() *SeedAccount {
+	if x != nil {
+		return x.FirstSeeds
+	}
+	return nil
+}
+
+// SeedAccount is how far a user has got with their own seeds.
+type SeedAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	RestedAge     int64                  `protobuf:"varint,2,opt,name=rested_age,json=restedAge,proto3" json:"rested_age,omitempty"` // when they may again take a whole burst
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedAccount) Reset() {
+	*x = SeedAccount{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedAccount) ProtoMessage() {}
+
+func (x *SeedAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedAccount.ProtoReflect.Descriptor instead.
+func (*SeedAccount) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *SeedAccount) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *SeedAccount) GetRestedAge() int64 {
+	if x != nil {
+		return x.RestedAge
+	}
+	return 0
+}
+
 type Keyed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -5161,7 +5246,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5258,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5271,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -5237,7 +5322,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5249,7 +5334,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5262,7 +5347,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Refusal) GetUser() string {
@@ -5311,7 +5396,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5323,7 +5408,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5336,7 +5421,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{53}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Account) GetName() string {
@@ -5578,13 +5663,14 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\rR\x04last\x12\x14\n" +
-	"\x05plans\x18\x02 \x01(\fR\x05plans\"\x8b\x01\n" +
+	"\x05plans\x18\x02 \x01(\fR\x05plans\"\xa9\x01\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\fR\x06absent\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\fR\ablocked\x12\x12\n" +
 	"\x04held\x18( \x01(\fR\x04held\x12&\n" +
 	"\x0fkeeps_job_holds\x18P \x01(\bR\rkeepsJobHolds\x12\x15\n" +
-	"\x05seeds\x18\xac\x02 \x01(\x04R\x05seeds\"\x81\x06\n" +
+	"\x05seeds\x18\xac\x02 \x01(\x04R\x05seeds\x12\x1c\n" +
+	"\tseeds_key\x18\xa2\a \x01(\x06R\bseedsKey\"\x81\x06\n" +
 	"\x04Plan\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
@@ -5839,7 +5925,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"namesHolds\x12\x1b\n" +
 	"\tdue_holds\x18o \x03(\x04R\bdueHolds\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\xfc\x02\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\xcf\x03\n" +
 	"\bRestored\x12\x1a\n" +
 	"\bthorough\x18\x01 \x01(\bR\bthorough\x12\x1d\n" +
 	"\n" +
@@ -5850,7 +5936,10 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x01(\x04R\bversions\x12\x14\n" +
 	"\x05paced\x18\x06 \x01(\bR\x05paced\x12?\n" +
 	"\bkeeps_ms\x18\a \x03(\v2$.tess.queue.v1.Restored.KeepsMsEntryR\akeepsMs\x12/\n" +
-	"\x06shares\x18\b \x03(\v2\x17.tess.catalog.v1.HeaderR\x06shares\x1a:\n" +
+	"\x06shares\x18\b \x03(\v2\x17.tess.catalog.v1.HeaderR\x06shares\x12 \n" +
+	"\vskips_seeds\x18\xa2\a \x01(\bR\n" +
+	"skipsSeeds\x12/\n" +
+	"\x13closes_shared_seeds\x18\xa3\a \x01(\bR\x11closesSharedSeeds\x1a:\n" +
 	"\fKeepsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x86\x01\n" +
@@ -5875,7 +5964,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tfirst_day\x18\x03 \x01(\rR\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\">\n" +
 	"\bAccounts\x122\n" +
-	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xb8\x03\n" +
+	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xf6\x03\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -5892,7 +5981,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0edropped_copies\x18\x8c\x01 \x01(\x04R\rdroppedCopies\x12%\n" +
 	"\x05seeds\x18\xac\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x120\n" +
 	"\vrange_seeds\x18\xba\x04 \x01(\v2\x0e.tess.v1.SeedsR\n" +
-	"rangeSeeds\"|\n" +
+	"rangeSeeds\x12<\n" +
+	"\vfirst_seeds\x18\xa2\a \x01(\v2\x1a.tess.queue.v1.SeedAccountR\n" +
+	"firstSeeds\"@\n" +
+	"\vSeedAccount\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x1d\n" +
+	"\n" +
+	"rested_age\x18\x02 \x01(\x03R\trestedAge\"|\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -5928,7 +6023,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -5982,34 +6077,35 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*UsageArchive)(nil),     // 49: tess.queue.v1.UsageArchive
 	(*Accounts)(nil),         // 50: tess.queue.v1.Accounts
 	(*Counters)(nil),         // 51: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 52: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 53: tess.queue.v1.Refusal
-	(*Account)(nil),          // 54: tess.queue.v1.Account
-	nil,                      // 55: tess.queue.v1.GroupQuotas.BytesEntry
-	nil,                      // 56: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 57: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 58: tess.queue.v1.Plan.MetaEntry
-	nil,                      // 59: tess.queue.v1.Info.SourceRemovalsEntry
-	nil,                      // 60: tess.queue.v1.Restored.KeepsMsEntry
-	(*api.Report)(nil),       // 61: tess.v1.Report
-	(*api.AttemptID)(nil),    // 62: tess.v1.AttemptID
-	(api.Cause)(0),           // 63: tess.v1.Cause
-	(*api.StockedJobs)(nil),  // 64: tess.v1.StockedJobs
-	(*api.Attempt)(nil),      // 65: tess.v1.Attempt
-	(*api.Resources)(nil),    // 66: tess.v1.Resources
-	(*api.Lineage)(nil),      // 67: tess.v1.Lineage
-	(*api.File)(nil),         // 68: tess.v1.File
-	(*api.Needs)(nil),        // 69: tess.v1.Needs
-	(*api.Reused)(nil),       // 70: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 71: tess.v1.TaskSpec
-	(*api.Seeds)(nil),        // 72: tess.v1.Seeds
-	(api.Outcome)(0),         // 73: tess.v1.Outcome
-	(*api.Omission)(nil),     // 74: tess.v1.Omission
-	(*api.Part)(nil),         // 75: tess.v1.Part
-	(*api.Stored)(nil),       // 76: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 77: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 78: tess.v1.Upload
-	(*catalog.Header)(nil),   // 79: tess.catalog.v1.Header
+	(*SeedAccount)(nil),      // 52: tess.queue.v1.SeedAccount
+	(*Keyed)(nil),            // 53: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 54: tess.queue.v1.Refusal
+	(*Account)(nil),          // 55: tess.queue.v1.Account
+	nil,                      // 56: tess.queue.v1.GroupQuotas.BytesEntry
+	nil,                      // 57: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 58: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 59: tess.queue.v1.Plan.MetaEntry
+	nil,                      // 60: tess.queue.v1.Info.SourceRemovalsEntry
+	nil,                      // 61: tess.queue.v1.Restored.KeepsMsEntry
+	(*api.Report)(nil),       // 62: tess.v1.Report
+	(*api.AttemptID)(nil),    // 63: tess.v1.AttemptID
+	(api.Cause)(0),           // 64: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 65: tess.v1.StockedJobs
+	(*api.Attempt)(nil),      // 66: tess.v1.Attempt
+	(*api.Resources)(nil),    // 67: tess.v1.Resources
+	(*api.Lineage)(nil),      // 68: tess.v1.Lineage
+	(*api.File)(nil),         // 69: tess.v1.File
+	(*api.Needs)(nil),        // 70: tess.v1.Needs
+	(*api.Reused)(nil),       // 71: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 72: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 73: tess.v1.Seeds
+	(api.Outcome)(0),         // 74: tess.v1.Outcome
+	(*api.Omission)(nil),     // 75: tess.v1.Omission
+	(*api.Part)(nil),         // 76: tess.v1.Part
+	(*api.Stored)(nil),       // 77: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 78: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 79: tess.v1.Upload
+	(*catalog.Header)(nil),   // 80: tess.catalog.v1.Header
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -6030,7 +6126,7 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	46, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
 	44, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
 	48, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	53, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	54, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
 	2,  // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
 	12, // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
 	4,  // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
@@ -6042,76 +6138,77 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	40, // 27: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
 	3,  // 28: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
 	6,  // 29: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
-	55, // 30: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	56, // 30: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
 	11, // 31: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
 	19, // 32: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	61, // 33: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	62, // 34: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	62, // 33: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	63, // 34: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
 	16, // 35: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
 	18, // 36: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
 	15, // 37: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
 	17, // 38: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
 	14, // 39: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
-	63, // 40: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	64, // 41: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	64, // 40: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	65, // 41: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
 	19, // 42: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
-	61, // 43: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
-	62, // 44: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	62, // 45: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	65, // 46: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	66, // 47: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	62, // 43: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	63, // 44: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	63, // 45: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	66, // 46: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	67, // 47: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
 	26, // 48: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
 	23, // 49: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
 	24, // 50: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	67, // 51: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	68, // 51: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
 	23, // 52: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
 	24, // 53: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
 	26, // 54: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	67, // 55: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	68, // 55: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
 	27, // 56: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
-	68, // 57: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	69, // 58: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	56, // 59: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	57, // 60: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	70, // 61: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
-	58, // 62: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
-	71, // 63: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	59, // 64: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	69, // 57: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	70, // 58: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	57, // 59: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	58, // 60: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	71, // 61: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	59, // 62: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
+	72, // 63: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	60, // 64: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
 	3,  // 65: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	72, // 66: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	73, // 66: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
 	27, // 67: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
 	29, // 68: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	73, // 69: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	74, // 69: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
 	19, // 70: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
 	29, // 71: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	74, // 72: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	75, // 72: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
 	31, // 73: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	75, // 74: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	76, // 74: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
 	30, // 75: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
 	0,  // 76: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	76, // 77: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	77, // 77: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
 	36, // 78: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	68, // 79: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	77, // 80: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	78, // 81: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	69, // 79: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	78, // 80: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	79, // 81: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
 	38, // 82: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	68, // 83: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	72, // 84: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	72, // 85: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
-	60, // 86: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
-	79, // 87: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
+	69, // 83: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	73, // 84: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	73, // 85: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	61, // 86: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
+	80, // 87: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
 	47, // 88: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	76, // 89: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	77, // 89: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
 	49, // 90: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	76, // 91: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	54, // 92: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	72, // 93: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	72, // 94: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	77, // 91: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	55, // 92: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	73, // 93: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	73, // 94: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	52, // 95: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -6155,7 +6252,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -69,7 +68,7 @@ func (s *step) jump(c *Restored) (j jump) {
 // remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
 	jump := s.jump(c)
-	s.counters.Seeds, s.counters.RangeSeeds = c.GetSeeds(), c.GetRangeSeeds()
+	s.skipSeeds(c, jump)
 	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
 	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
 	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)
@@ -167,6 +166,8 @@ type Spent struct {
 	Seeds, RangeSeeds *api.Seeds // the next; nil if it has given none, or they are unknown
 	Versions          uint64
 	Paced             bool // as in Restored
+	Whole             bool // it is all of that history
+	Ruled             bool // every member knew that addition
 	Wishes
 }
 
@@ -182,11 +183,17 @@ func SpentIn(r pebble.Reader) (Spent, error) {
 // EncodeRestored marshals the command that must be the first after a restore that may have left out some of the history.
 // Only the restore applies it: the others get the state that it leaves.
 func EncodeRestored(founded time.Time, lost Spent, newKey func() uint64) ([]byte, error) {
-	// Any seed may have been given under a key that the state knows, even under that of a task which has yet to start.
+	// Release 0.8 may have given any seed under a key that the state knows, even under that of a task which has yet to start.
 	key := newKey() // of both counters, as in takeSeeds
-	orNew := func(next *api.Seeds) *api.Seeds { return cmp.Or(next, &api.Seeds{Key: key}) }
+	orNew := func(next *api.Seeds) *api.Seeds {
+		if next != nil || lost.Ruled {
+			return next
+		}
+		return &api.Seeds{Key: key}
+	}
 	return Encode(&Command{Kind: &Command_Restored{&Restored{
 		Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: orNew(lost.Seeds), RangeSeeds: orNew(lost.RangeSeeds), Versions: lost.Versions, Paced: lost.Paced,
+		SkipsSeeds: lost.Ruled, ClosesSharedSeeds: lost.Ruled && !lost.Whole,
 		KeepsMs: lost.keepsMs, Shares: slices.Collect(maps.Values(lost.shares)),
 	}}})
 }

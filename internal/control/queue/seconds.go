@@ -6,47 +6,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 )
 
 // GivesMore reports whether the task's jobs have metadata, seeds or second inputs, none of which release 0.6 knows.
 func (i *Info) GivesMore() bool {
 	return len(i.GetShared())+len(i.GetWith())+len(i.GetFriends()) > 0 || i.GetSeeds() != nil
-}
-
-// takeSeeds gives a task numbers that no other has had under their key. When they run out, the task's own key starts them anew.
-// Tasks that go by entries take thousands for each file. So they count down from the other end, and move on to a key of their own when they meet the others.
-func (c *Counters) takeSeeds(info *Info, count uint64) {
-	next, other, ranges := &c.Seeds, c.GetRangeSeeds(), info.GetTakesRangeSeeds()
-	if ranges {
-		next, other, count = &c.RangeSeeds, c.GetSeeds(), uint64(info.GetSpan())*uint64(info.GetSeedsPerJob())
-	}
-	if count == 0 {
-		return
-	}
-	if *next == nil && other != nil {
-		*next = &api.Seeds{Key: other.GetKey()}
-	}
-	used := (*next).GetFirst()
-	if ranges && other.GetKey() == (*next).GetKey() {
-		used += other.GetFirst()
-	}
-	if *next != nil && used+count <= api.MaxSeed {
-		info.Seeds = *next
-	}
-	*next = &api.Seeds{Key: info.GetSeeds().GetKey(), First: info.GetSeeds().GetFirst() + count}
-	if ranges {
-		info.Seeds = &api.Seeds{Key: (*next).GetKey(), First: api.MaxSeed - min((*next).GetFirst(), api.MaxSeed)}
-	}
-}
-
-// SeedsOf is nil unless the task has seeds.
-func (i *Info) SeedsOf(job uint32) *api.Seeds {
-	if i.GetSeedsPerJob() == 0 {
-		return nil
-	}
-	return &api.Seeds{Key: i.GetSeeds().GetKey(), First: i.GetSeeds().GetFirst() + uint64(job)*uint64(i.GetSeedsPerJob())}
 }
 
 // Unshare gives a stored plan the part that it shares with others.

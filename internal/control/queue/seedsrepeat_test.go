@@ -1,25 +1,111 @@
 package queue
 
 import (
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/control/record"
 )
 
+// seeded submits a task of one job with so many seeds.
+func (m *member) seeded(user string, count uint64) (*api.Seeds, error) {
+	info := newInfo(user, 1)
+	info.Seeds, info.SeedsPerJob = &api.Seeds{Key: uint64(m.now.UnixNano())}, uint32(count)
+	result := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{Seeds: count, SeedsKey: 7}}))
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	info = m.job(result.ID, 0).Task.Info
+	if own := info.GetSeeds().GetUserKey() != 0; own != slices.Contains(info.GetSpec().GetNeeds().GetTags(), api.RuledTag) {
+		m.check(errors.New("only a task with its user's own seeds needs a pilot that knows them"))
+	}
+	return info.SeedsOf(0), nil
+}
+
+func (m *member) pass(d time.Duration) {
+	m.now = m.now.Add(d)
+	m.do(sweepCommand(d))
+}
+
 func TestSeedsAfterTheGridHasRunOutOfThem(t *testing.T) {
-	const steps = 100_000
-	c := Counters{Seeds: &api.Seeds{Key: 7, First: api.MaxSeed - steps}}
-	distinct := map[uint64]bool{}
-	for task := range uint64(2) { // the last before they run out, and the next
-		info := &Info{Seeds: &api.Seeds{Key: task}, SeedsPerJob: steps}
-		c.takeSeeds(info, steps)
-		seeds := info.SeedsOf(0)
+	const steps = 50_000 // as many random ones would have 12 pairs in three tasks
+	m, distinct := newMember(t), map[uint64]bool{}
+	_, err := m.seeded("bob", api.SharedSeeds-steps)
+	m.check(err)
+	for range 3 {
+		seeds, err := m.seeded("ada", steps)
+		m.check(err)
 		for step := range steps {
 			distinct[seeds.Of(step)] = true
 		}
+		m.restart()
 	}
-	bugtest.Shows(t, len(distinct) < 2*steps, "3325: two tasks in a row share seeds", len(distinct))
+	if len(distinct) != 3*steps {
+		t.Errorf("%d of a user's seeds repeat", 3*steps-len(distinct))
+	}
+}
+
+func TestAUserWhoHasHadEverySeedIsRefusedAlone(t *testing.T) {
+	m := newMember(t)
+	_, err := m.seeded("ada", api.SharedSeeds)
+	m.check(err)
+	if _, err := m.seeded("ada", seedBurst+1); !errors.Is(err, record.ErrInvalid) {
+		t.Errorf("a task that could never be accepted gives %v", err)
+	}
+	for next := uint64(0); next < api.OwnSeeds; next += seedBurst {
+		seeds, err := m.seeded("ada", min(seedBurst, api.OwnSeeds-next))
+		if m.check(err); seeds.GetFirst() != next {
+			t.Fatalf("after %d come %v", next, seeds)
+		}
+		if _, err := m.seeded("ada", 1); next == 0 && !errors.Is(err, record.ErrFull) {
+			t.Fatalf("one more than a burst gives %v", err)
+		}
+		m.pass(seedRestMs * time.Millisecond)
+	}
+	if _, err := m.seeded("ada", 1); !errors.Is(err, record.ErrInvalid) {
+		t.Errorf("one more than there are gives %v", err)
+	}
+	_, err = m.seeded("bob", 1)
+	m.check(err)
+}
+
+// One backup is restored again and again. In each history two users take all that they can, of whom the backup knows one.
+func TestNoSeedIsGivenTwiceHoweverOftenABackupIsRestored(t *testing.T) {
+	for _, used := range []uint64{0, api.SharedSeeds} {
+		next, since := map[string]uint64{}, time.Duration(0)
+		for history := range 4 {
+			m := newMember(t)
+			for _, count := range []uint64{used, min(used, 1000)} {
+				_, err := m.seeded("ada", count)
+				m.check(err)
+			}
+			if m.now = m.now.Add(since); history > 0 {
+				m.do(&Command{Kind: &Command_Restored{&Restored{Thorough: true, SkipsSeeds: true, ClosesSharedSeeds: true}}})
+			} else {
+				_, err := m.seeded("eve", api.SharedSeeds-used)
+				m.check(err)
+			}
+			m.pass(time.Hour)
+			since += time.Hour
+			for _, user := range []string{"ada", "bob"} {
+				before := next[user]
+				for count := uint64(1 << 24); count > 0; count /= 2 {
+					if seeds, err := m.seeded(user, count); err == nil {
+						if seeds.GetKey() != 7 || seeds.GetUserKey() == 0 || seeds.GetFirst() < next[user] {
+							t.Fatalf("in history %d, %s gets %v, having had all up to %d", history, user, seeds, next[user])
+						}
+						next[user] = seeds.GetFirst() + count
+					}
+				}
+				if next[user] == before {
+					t.Errorf("in history %d, %s gets none", history, user)
+				}
+			}
+		}
+	}
 }
 
 func TestTasksThatGoByEntriesShareNoSeedsAndSpareTheOthers(t *testing.T) {

@@ -39,6 +39,9 @@ func (s *step) submit(c *Submit) Result {
 			return Result{Err: err}
 		}
 	}
+	if err := s.checkSeeds(info.GetUser(), c.GetSeal()); err != nil {
+		return Result{Err: err}
+	}
 	if c.GetSeal() != nil && len(s.overtaken(info, c.GetSeal())) != int(info.GetTakesOver()) {
 		return Result{Err: record.Refuse(record.ErrFull, "some jobs of task %d have just ended", info.GetRetryOf())}
 	}
@@ -197,7 +200,7 @@ func MemberFile(stored *api.Stored, m *api.Member) *api.File {
 
 func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	spec := info.GetSpec()
-	s.counters.takeSeeds(info, seal.GetSeeds())
+	s.giveSeeds(info, seal)
 	info.SubmittedMs, info.Bundle, info.Image = s.now, s.claim(spec.GetBundle()), s.claim(spec.GetImage())
 	s.Put(infoKey(id), info)
 	s.Set(openKeys().U64(id), nil)

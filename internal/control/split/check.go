@@ -76,7 +76,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
 	need(api.PacksTag, scriptTakesValues(spec)) // which tells it from a stored task of release 0.4: see queue.RulesMatter
 	need(api.NightsTag, spec.GetProgram().NeedsNights())
-	need(api.RuledTag, spec.GetNoJobNumber()) // a pilot of release 0.8 would put the number before the text
+	need(api.RuledTag, spec.GetNoJobNumber())          // a pilot of release 0.8 would put the number before the text
 	need(api.MendedTag, spec.GetProgram().GetStayUp()) // a pilot of release 0.7 may give it another task's process, or skip the end of its wrapper
 	return frozen, err
 }
@@ -286,12 +286,12 @@ func checkJob(spec *api.TaskSpec, plan *queue.Plan, inputs int) error {
 		return invalid("the command must use {first} and {last}, or every step of --entries would read the same entries")
 	case p.GetEntries() != "" && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps():
 		return invalid("with --entries each range writes its outputs: add --merge CMD to combine them, or --keep-steps")
-	case p.GetSlices() > 0 && !has("{slice}") && !fillsSeed(spec, plan):
+	case p.GetSlices() > 0 && !has("{slice}") && !FillsSeed(spec, plan):
 		return invalid("the command does not use {slice}, so every one of --slices would do the same")
 	case p.GetSlices() == 0 && has("{slice}"):
 		return invalid("the command has {slice}, and the task has no --slices")
 	}
-	if p.GetStayUp() && plan != nil && fillsSeed(spec, plan) {
+	if p.GetStayUp() && plan != nil && FillsSeed(spec, plan) {
 		if err := cmdline.CheckStaying(p.GetCommand(), []string{"{" + api.SeedName + "}"}); err != nil {
 			return invalid("with --stay-up, %s", err)
 		}

@@ -29,6 +29,10 @@ func checkEntries(spec *api.TaskSpec) error {
 		return invalid("--stay-up and --checkpoint exclude each other: a program that stays up is saved at the end of each step")
 	case tree == "" && p.GetEntriesPerStep() > 0:
 		return invalid("--entries-per-step needs --entries, to name the tree")
+	case p.GetSeedsPerFile() > 0 && (tree == "" || !FillsSeed(spec, nil) && len(spec.GetJobs()) == 0):
+		return invalid("--seeds-per-file needs --entries, and {seed} in the command")
+	case p.GetSeedsPerFile() > api.EntrySteps:
+		return invalid("--seeds-per-file may be at most %d", api.EntrySteps)
 	case !(p.GetSample() >= 0 && p.GetSample() < 1):
 		return invalid("--sample must be above 0 and below 100%%")
 	case tree == "" && (p.GetSample() > 0 || p.GetPreview()):

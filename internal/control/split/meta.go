@@ -52,11 +52,11 @@ func Overlaid(below, top map[string]string) map[string]string {
 
 // Seeded reports whether a job's steps are given seeds.
 func Seeded(spec *api.TaskSpec, plan *queue.Plan) bool {
-	return spec.GetProgram().GetResult() == "" && (fillsSeed(spec, plan) || jobUses(spec, plan, "{"+api.StepName+"}") && !spec.GetReuse())
+	return spec.GetProgram().GetResult() == "" && (FillsSeed(spec, plan) || jobUses(spec, plan, "{"+api.StepName+"}") && !spec.GetReuse())
 }
 
-// fillsSeed reports whether a job's command has {seed}, as neither a label nor text.
-func fillsSeed(spec *api.TaskSpec, plan *queue.Plan) bool {
+// FillsSeed reports whether a job's command has {seed}, as neither a label nor text.
+func FillsSeed(spec *api.TaskSpec, plan *queue.Plan) bool {
 	_, labelled := plan.GetLabels()[api.SeedName]
 	labelled = labelled || slices.ContainsFunc(spec.GetEach(), func(s *api.Sweep) bool { return s.GetName() == api.SeedName })
 	return !labelled && !slices.Contains(spec.GetText(), api.SeedName) && jobUses(spec, plan, "{"+api.SeedName+"}")
@@ -69,14 +69,6 @@ func jobUses(spec *api.TaskSpec, plan *queue.Plan, placeholder string) bool {
 	}
 	return uses(words, placeholder)
 }
-
-// TakesMeta reports whether some of a job's metadata may be filled in.
-func TakesMeta(spec *api.TaskSpec, plan *queue.Plan) bool {
-	p := spec.GetProgram()
-	return len(plan.GetMeta()) > 0 && slices.ContainsFunc([][]string{p.GetCommand(), plan.GetArgs(), p.GetMerge(), p.GetOutputs()},
-		func(words []string) bool { return uses(words, "{"+api.MetaPrefix) }) || jobUses(spec, plan, "{"+api.StepName+"}")
-}
-
 // lackOfMeta says why a job cannot fill a key.
 func lackOfMeta(dataset string, names []string) string {
 	var keys []string

@@ -18,7 +18,7 @@ func CheckRepeats(spec *api.TaskSpec, plan *queue.Plan) error {
 	switch {
 	case p.GetImagePath() != "" || slices.ContainsFunc(slices.Concat(spec.GetNeeds().GetTags(), plan.GetNeeds().GetTags()), mounts):
 		return invalid("--reuse cannot go with --cvmfs, or an image there: tess cannot tell whether those files have changed. Use --software, or an image of your own")
-	case fillsSeed(spec, plan) && (len(spec.GetInputTasks()) == 0 || len(plan.GetFiles()) > 0): // or it may yet be a label
+	case FillsSeed(spec, plan) && (len(spec.GetInputTasks()) == 0 || len(plan.GetFiles()) > 0): // or it may yet be a label
 		return invalid("--reuse cannot go with {seed}, which is never the same in two tasks")
 	case names(api.TaskVariable):
 		return invalid("--reuse cannot go with a command that uses TESS_TASK, which is never the same in two tasks")

@@ -14,6 +14,6 @@ func (t *draft) planRanges() {
 	}
 	fixed := program.GetEntriesPerStep() > 0
 	t.info.CountsRanges = fixed && (spec.GetSkipFailed() > 0 || spec.GetSkipFailedPercent() > 0)
-	t.info.TakesRangeSeeds = cmdline.Uses(program.GetCommand(), "{"+api.SeedName+"}")
+	t.info.TakesRangeSeeds = t.seedsKey == 0 && cmdline.Uses(program.GetCommand(), "{"+api.SeedName+"}")
 	program.CutsStretches = fixed && program.GetSample() > 0
 }

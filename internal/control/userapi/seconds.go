@@ -34,7 +34,6 @@ type seconds struct {
 func (svc *Service) nameSeconds(ctx context.Context, t *draft) (sets []*catalog.Header, _ error) {
 	spec := t.info.GetSpec()
 	for i, s := range spec.SecondInputs() {
-		needNights(spec)
 		if i < len(spec.GetWith()) {
 			t.info.With = append(t.info.With, &queue.Common{Name: s.GetName()})
 		} else {

@@ -102,7 +102,7 @@ func (svc *Service) whileOpen(ctx context.Context, task uint64) (_ context.Conte
 }
 
 func (svc *Service) start(ctx context.Context, task uint64) error {
-	t := &draft{enter: func() (func(), error) { return svc.front.EnterLarge(ctx) }}
+	t := &draft{enter: func() (func(), error) { return svc.front.EnterLarge(ctx) }, seedsKey: svc.seedsKey()}
 	defer t.close()
 	var sources []*results
 	ready, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (ready bool, err error) {

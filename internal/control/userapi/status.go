@@ -245,7 +245,7 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 				job.Reason = w.Reason
 			}
 			if (req.GetState() == "" || req.GetState() == job.GetState()) && wanted.findsJob(req.GetTask(), job) {
-				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())+len(job.GetInputSizes())
+				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())+len(job.GetInputSizes())+len(job.GetSeeds())
 			}
 			return true, err
 		})
@@ -287,6 +287,9 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 				return nil, err
 			}
 		}
+	}
+	if withInputs {
+		out.Seeds = job.SeedList()
 	}
 	for i := 0; withInputs && i < len(job.Files); i++ {
 		f, err := catalog.File(r, job.Files[i])

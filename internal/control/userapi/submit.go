@@ -64,6 +64,7 @@ type draft struct {
 	reusable  *api.Reusable
 	partial   bool // some outputs of its sources have been removed
 	values    values
+	seedsKey  uint64        // see Service.seedsKey
 	seconds   *seconds      // nil if it has none, or they are not there yet
 	replan    *queue.Replan // set if its plans replace those that it was submitted with
 
@@ -133,7 +134,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 	caller := auth.Caller(ctx)
 	t := &draft{
 		info:  &queue.Info{User: caller.GetName(), Groups: caller.GetGroups(), Key: key, Digest: digest},
-		enter: func() (func(), error) { return svc.front.EnterLarge(ctx) },
+		enter: func() (func(), error) { return svc.front.EnterLarge(ctx) }, seedsKey: svc.seedsKey(),
 	}
 	defer t.close()
 	settings := svc.settings()
@@ -154,7 +155,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
 		t.info.Sparse = len(t.seal.GetAbsent()) > 0
-		if t.info.GetSpec().GetNoJobNumber() && !svc.Known(queue.Ruled) {
+		if spec := t.info.GetSpec(); (spec.GetNoJobNumber() || spec.GetProgram().GetSeedsPerFile() > 0) && !svc.Known(queue.Ruled) {
 			return earlier, frontend.ErrUpgrading
 		}
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {

@@ -1,6 +1,7 @@
 package userapi
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -26,10 +27,6 @@ type values struct {
 
 // add notes what a job takes, and packs its plan.
 func (v *values) add(info *queue.Info, plan *queue.Plan, pager *queue.Pager) error {
-	spec := info.GetSpec()
-	if split.TakesMeta(spec, plan) {
-		needNights(spec)
-	}
 	if len(plan.GetMeta()) == 0 {
 		return pager.Add(plan)
 	}
@@ -58,13 +55,6 @@ func (v *values) add(info *queue.Info, plan *queue.Plan, pager *queue.Pager) err
 	return pager.Add(plan)
 }
 
-// needNights keeps a task's jobs off pilots that would leave its placeholders as text.
-func needNights(spec *api.TaskSpec) {
-	if !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
-		spec.Needs.Tags = append(spec.Needs.Tags, api.NightsTag)
-	}
-}
-
 func newSeeds() *api.Seeds { return &api.Seeds{Key: rand.Uint64()} }
 
 // planLater marks a task whose jobs are known only when it starts. Its seeds also record that it was accepted when those had a meaning.
@@ -91,11 +81,28 @@ func (t *draft) seed(plan *queue.Plan) error {
 	case t.info.GetSeeds() == nil:
 		t.info.Seeds = newSeeds()
 	}
-	needNights(spec)
-	t.info.SeedsPerJob = max(t.info.GetSeedsPerJob(), uint32(api.StepsOf(spec.GetProgram(), plan.GetArgs(), plan.GetSizes()).Count()))
-	// Each file under --entries has thousands of steps, of which few begin a range. They would use up the other tasks' numbers.
-	if t.seal.Seeds = uint64(plan.GetJob()+1) * uint64(t.info.GetSeedsPerJob()); spec.GetProgram().GetEntries() != "" {
-		t.seal.Seeds = 0
+	program := spec.GetProgram()
+	count := uint32(api.StepsOf(program, plan.GetArgs(), plan.GetSizes()).Count())
+	// With --entries each file has thousands of steps, of which few begin a range.
+	ranges := program.GetEntries() != "" && split.FillsSeed(spec, plan) && t.seedsKey != 0 && !t.info.GetTakesRangeSeeds()
+	if ranges {
+		program.SeedsPerFile = cmp.Or(program.GetSeedsPerFile(), api.DefaultSeedsPerFile)
+		count = uint32(len(plan.GetSizes())) * program.GetSeedsPerFile()
+		if !slices.Contains(spec.GetNeeds().GetTags(), api.RuledTag) {
+			spec.Needs.Tags = append(spec.Needs.Tags, api.RuledTag)
+		}
+	}
+	t.info.SeedsPerJob = max(t.info.GetSeedsPerJob(), count)
+	if ranges || program.GetEntries() == "" { // or only {tess.step} has them, and the task keeps its own key
+		t.seal.Seeds, t.seal.SeedsKey = uint64(plan.GetJob()+1)*uint64(t.info.GetSeedsPerJob()), t.seedsKey
 	}
 	return nil
+}
+
+// seedsKey is that of a Seal, which is the same in every history of the grid.
+func (svc *Service) seedsKey() uint64 {
+	if !svc.Known(queue.Ruled) {
+		return 0
+	}
+	return queue.SeedsKey(svc.Node.Authority().Certificate)
 }

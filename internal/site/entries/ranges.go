@@ -13,6 +13,8 @@ type Division struct {
 	Steps   int
 	// PerRun, if set, is the size of every range but the last.
 	PerRun int64
+	// Most, if set without PerRun, is into how many ranges at most the entries can be cut.
+	Most int64
 	// LeftOut is how many more entries the file has, if these are a sample. First then counts only those of the sample.
 	LeftOut int64
 	// ByStretch has PerRun cut each stretch of a sample by itself, so that it is the same sample as without.
@@ -24,7 +26,22 @@ type Division struct {
 // Ranges is into how many the entries can be cut. With PerRun, it must not be more than Steps.
 func (d Division) Ranges() int64 { return divideUp(d.Entries, d.unit()) }
 
-func (d Division) unit() int64 { return min(cmp.Or(d.PerRun, 1), max(d.Entries, 1)) }
+func (d Division) unit() int64 {
+	if d.PerRun == 0 && d.Most > 0 {
+		return max(divideUp(d.Entries, d.Most), 1)
+	}
+	return min(cmp.Or(d.PerRun, 1), max(d.Entries, 1))
+}
+
+// Place counts the ranges that can begin before a step's first entry. For Steps it counts them all.
+func (d Division) Place(step int) (ranges int) {
+	for i := range step {
+		if d.First(i) < d.First(i+1) {
+			ranges++
+		}
+	}
+	return ranges
+}
 
 // First returns a step's first entry, and for Steps the number of entries. Many steps may have none.
 func (d Division) First(step int) int64 {

@@ -48,6 +48,7 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entries.Division, err error) {
 	tree := a.b.GetProgram().GetEntries()
 	d.Steps, d.PerRun = steps, int64(min(a.b.GetProgram().GetEntriesPerStep(), 1<<62))
+	d.Most = int64(a.b.GetProgram().GetSeedsPerFile())
 	d.Entries, err = a.runner.counter.Count(ctx, in.GetFile().GetSize(), tree, func(w io.Writer, offset, length int64) error {
 		return a.meter.Copy(ctx, w, in, offset, length)
 	})
@@ -60,6 +61,9 @@ func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entri
 	}
 	if err == nil && d.PerRun > 0 && d.Ranges() > int64(steps) {
 		return d, fault.Blame("its %d entries would make more than %d steps: --entries-per-step must be at least %d", d.Entries, steps, (d.Entries-1)/int64(steps)+1)
+	}
+	if err == nil && d.Most > 0 && int64(d.Place(steps)) > d.Most {
+		return d, fault.Blame("its %d entries make %d ranges, and it has %d seeds: submit it with --seeds-per-file %[2]d or more, or a larger --entries-per-step", d.Entries, d.Place(steps), d.Most)
 	}
 	return d, err
 }

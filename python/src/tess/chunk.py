@@ -33,6 +33,14 @@ class Chunk:
     inputs: dict[str, Any] = field(default_factory=dict)
     """By name, the path of each `with_`, or a list if it has several files, and the URL of each friend."""
     file_seed: int | None = field(default=0, repr=False)
+    entropy: tuple[int, ...] = field(default=(), repr=False)
+
+    @functools.cached_property
+    def rng(self) -> Any:
+        """A numpy Generator whose stream no other range of any task has. Two ranges may share a `seed`."""
+        import numpy as np
+
+        return np.random.default_rng([self.seed, self.first, *self.entropy])
 
     @property
     def seed(self) -> int:
@@ -60,6 +68,7 @@ def of_step(url: str, words: Sequence[str]) -> tuple[Chunk, dict[str, str]]:
         files.setdefault(name, []).append(file)
     known = {name: about[name] for name in ("dataset", "meta", "labels", "path") if name in about}
     inputs = {name: some[0] if len(some) == 1 else some for name, some in files.items()}
+    known["entropy"] = tuple(about.get("entropy", ()))
     return Chunk(**known, url=url, inputs=inputs, file_seed=about.get("file_seed")), about.get("trees", {})
 
 

@@ -61,10 +61,13 @@ func (p Plan) Changing() (names []string) {
 	})
 }
 
-// start returns the first step whose entries begin where a step's do. A range thus has one seed, wherever the job was cut.
-func (c Counted) start(step int) int {
+// seedPlace says which of the job's seeds a run has that starts at a step. A range has the same one wherever the job was cut.
+func (p Plan) seedPlace(step int, c Counted) int {
 	if !c.Covers(step) {
 		return step
+	}
+	if each := int(p.b.GetProgram().GetSeedsPerFile()); each > 0 {
+		return c.Base/c.Steps*each + c.Place(step-c.Base)
 	}
 	return c.Base + sort.Search(step-c.Base, func(i int) bool { return c.First(i) == c.First(step-c.Base) })
 }
@@ -77,11 +80,12 @@ func (p Plan) Own(step int, c Counted, trees map[string]string) (values []cmdlin
 		Labels   map[string]string `json:"labels,omitempty"`
 		Path     string            `json:"path,omitempty"`
 		FileSeed uint64            `json:"file_seed,omitempty"`
+		Entropy  []uint64          `json:"entropy,omitempty"` // which no other input of any task has
 		Trees    map[string]string `json:"trees,omitempty"`
 	}{Dataset: p.b.GetDataset(), Meta: p.b.GetMeta(), Labels: p.b.GetLabels(), Trees: trees}
 	names, seeds := p.Changing(), p.b.GetSeeds()
 	if slices.Contains(names, api.SeedName) {
-		values = append(values, cmdline.Text("{"+api.SeedName+"}", strconv.FormatUint(seeds.Of(c.start(step)), 10)))
+		values = append(values, cmdline.Text("{"+api.SeedName+"}", strconv.FormatUint(seeds.Of(p.seedPlace(step, c)), 10)))
 	}
 	if !slices.Contains(names, api.StepName) {
 		return values
@@ -90,7 +94,8 @@ func (p Plan) Own(step int, c Counted, trees map[string]string) (values []cmdlin
 		about.Path = p.b.GetInputs()[i].GetFile().Shown()
 	}
 	if slice, _ := p.SliceOf(step); seeds != nil {
-		about.FileSeed = seeds.Of(step - slice)
+		place := p.seedPlace(step-slice, c)
+		about.FileSeed, about.Entropy = seeds.Of(place), []uint64{seeds.GetKey(), seeds.GetUserKey(), seeds.GetFirst() + uint64(place)}
 	}
 	text, _ := json.Marshal(about) // which cannot fail for texts and numbers
 	return append(values, cmdline.Text("{"+api.StepName+"}", string(text)))
