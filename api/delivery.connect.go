@@ -36,6 +36,8 @@ const (
 const (
 	// OutputsExportProcedure is the fully-qualified name of the Outputs's Export RPC.
 	OutputsExportProcedure = "/tess.v1.Outputs/Export"
+	// OutputsVerifyProcedure is the fully-qualified name of the Outputs's Verify RPC.
+	OutputsVerifyProcedure = "/tess.v1.Outputs/Verify"
 	// OutputsKeepProcedure is the fully-qualified name of the Outputs's Keep RPC.
 	OutputsKeepProcedure = "/tess.v1.Outputs/Keep"
 	// OutputsQuotaProcedure is the fully-qualified name of the Outputs's Quota RPC.
@@ -51,11 +53,13 @@ const (
 type OutputsClient interface {
 	// Export starts to copy a task's outputs to a destination, or checks and completes an earlier copy. Tasks.Status tells how far it is.
 	Export(context.Context, *ExportRequest) (*DeliveryStatus, error)
+	// Verify is an admin's. It exports again each task that has only copies at a destination, unless those have been read back from its present url.
+	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Keep puts off a task's expiry.
 	Keep(context.Context, *KeepRequest) (*Expiry, error)
 	// Quota says what the caller and their groups store, and may.
 	Quota(context.Context, *QuotaRequest) (*QuotaResponse, error)
-	// ListDestinations says where the caller may deliver. It is unavailable until every matchmaker can.
+	// ListDestinations says where the caller may deliver.
 	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
 	// Whereabouts tells a store where an object is whose copies have been dropped.
 	Whereabouts(context.Context, *WhereaboutsRequest) (*WhereaboutsResponse, error)
@@ -76,6 +80,12 @@ func NewOutputsClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+OutputsExportProcedure,
 			connect.WithSchema(outputsMethods.ByName("Export")),
+			connect.WithClientOptions(opts...),
+		),
+		verify: connect.NewClient[VerifyRequest, VerifyResponse](
+			httpClient,
+			baseURL+OutputsVerifyProcedure,
+			connect.WithSchema(outputsMethods.ByName("Verify")),
 			connect.WithClientOptions(opts...),
 		),
 		keep: connect.NewClient[KeepRequest, Expiry](
@@ -108,6 +118,7 @@ func NewOutputsClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 // outputsClient implements OutputsClient.
 type outputsClient struct {
 	export           *connect.Client[ExportRequest, DeliveryStatus]
+	verify           *connect.Client[VerifyRequest, VerifyResponse]
 	keep             *connect.Client[KeepRequest, Expiry]
 	quota            *connect.Client[QuotaRequest, QuotaResponse]
 	listDestinations *connect.Client[ListDestinationsRequest, ListDestinationsResponse]
@@ -117,6 +128,15 @@ type outputsClient struct {
 // Export calls tess.v1.Outputs.Export.
 func (c *outputsClient) Export(ctx context.Context, req *ExportRequest) (*DeliveryStatus, error) {
 	response, err := c.export.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Verify calls tess.v1.Outputs.Verify.
+func (c *outputsClient) Verify(ctx context.Context, req *VerifyRequest) (*VerifyResponse, error) {
+	response, err := c.verify.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -163,11 +183,13 @@ func (c *outputsClient) Whereabouts(ctx context.Context, req *WhereaboutsRequest
 type OutputsHandler interface {
 	// Export starts to copy a task's outputs to a destination, or checks and completes an earlier copy. Tasks.Status tells how far it is.
 	Export(context.Context, *ExportRequest) (*DeliveryStatus, error)
+	// Verify is an admin's. It exports again each task that has only copies at a destination, unless those have been read back from its present url.
+	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Keep puts off a task's expiry.
 	Keep(context.Context, *KeepRequest) (*Expiry, error)
 	// Quota says what the caller and their groups store, and may.
 	Quota(context.Context, *QuotaRequest) (*QuotaResponse, error)
-	// ListDestinations says where the caller may deliver. It is unavailable until every matchmaker can.
+	// ListDestinations says where the caller may deliver.
 	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
 	// Whereabouts tells a store where an object is whose copies have been dropped.
 	Whereabouts(context.Context, *WhereaboutsRequest) (*WhereaboutsResponse, error)
@@ -184,6 +206,12 @@ func NewOutputsHandler(svc OutputsHandler, opts ...connect.HandlerOption) (strin
 		OutputsExportProcedure,
 		svc.Export,
 		connect.WithSchema(outputsMethods.ByName("Export")),
+		connect.WithHandlerOptions(opts...),
+	)
+	outputsVerifyHandler := connect.NewUnaryHandlerSimple(
+		OutputsVerifyProcedure,
+		svc.Verify,
+		connect.WithSchema(outputsMethods.ByName("Verify")),
 		connect.WithHandlerOptions(opts...),
 	)
 	outputsKeepHandler := connect.NewUnaryHandlerSimple(
@@ -214,6 +242,8 @@ func NewOutputsHandler(svc OutputsHandler, opts ...connect.HandlerOption) (strin
 		switch r.URL.Path {
 		case OutputsExportProcedure:
 			outputsExportHandler.ServeHTTP(w, r)
+		case OutputsVerifyProcedure:
+			outputsVerifyHandler.ServeHTTP(w, r)
 		case OutputsKeepProcedure:
 			outputsKeepHandler.ServeHTTP(w, r)
 		case OutputsQuotaProcedure:
@@ -233,6 +263,10 @@ type UnimplementedOutputsHandler struct{}
 
 func (UnimplementedOutputsHandler) Export(context.Context, *ExportRequest) (*DeliveryStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Outputs.Export is not implemented"))
+}
+
+func (UnimplementedOutputsHandler) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Outputs.Verify is not implemented"))
 }
 
 func (UnimplementedOutputsHandler) Keep(context.Context, *KeepRequest) (*Expiry, error) {

@@ -78,7 +78,7 @@ func (x Survey_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Survey_Step.Descriptor instead.
 func (Survey_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_delivery_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Destination is storage outside the grid, as grid.yaml names it.
@@ -488,6 +488,110 @@ func (x *ExportRequest) GetAllowEqualInputs() bool {
 	return false
 }
 
+type VerifyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	Again         bool                   `protobuf:"varint,2,opt,name=again,proto3" json:"again,omitempty"` // those that have been read back from this url too
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyRequest) Reset() {
+	*x = VerifyRequest{}
+	mi := &file_api_delivery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyRequest) ProtoMessage() {}
+
+func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_delivery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
+func (*VerifyRequest) Descriptor() ([]byte, []int) {
+	return file_api_delivery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VerifyRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *VerifyRequest) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+type VerifyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Exports       []*ExportRequest       `protobuf:"bytes,1,rep,name=exports,proto3" json:"exports,omitempty"`    // all that are open now, oldest first
+	Verified      uint32                 `protobuf:"varint,2,opt,name=verified,proto3" json:"verified,omitempty"` // further tasks, of which nothing is left to read
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyResponse) Reset() {
+	*x = VerifyResponse{}
+	mi := &file_api_delivery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyResponse) ProtoMessage() {}
+
+func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_delivery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
+func (*VerifyResponse) Descriptor() ([]byte, []int) {
+	return file_api_delivery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *VerifyResponse) GetExports() []*ExportRequest {
+	if x != nil {
+		return x.Exports
+	}
+	return nil
+}
+
+func (x *VerifyResponse) GetVerified() uint32 {
+	if x != nil {
+		return x.Verified
+	}
+	return 0
+}
+
 type KeepRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -498,7 +602,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_api_delivery_proto_msgTypes[5]
+	mi := &file_api_delivery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +614,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[5]
+	mi := &file_api_delivery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +627,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{5}
+	return file_api_delivery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepRequest) GetTask() uint64 {
@@ -549,7 +653,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_api_delivery_proto_msgTypes[6]
+	mi := &file_api_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +665,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[6]
+	mi := &file_api_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +678,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{6}
+	return file_api_delivery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuotaRequest) GetAll() bool {
@@ -593,7 +697,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_api_delivery_proto_msgTypes[7]
+	mi := &file_api_delivery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +709,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[7]
+	mi := &file_api_delivery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +722,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{7}
+	return file_api_delivery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuotaResponse) GetRows() []*QuotaRow {
@@ -640,7 +744,7 @@ type QuotaRow struct {
 
 func (x *QuotaRow) Reset() {
 	*x = QuotaRow{}
-	mi := &file_api_delivery_proto_msgTypes[8]
+	mi := &file_api_delivery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +756,7 @@ func (x *QuotaRow) String() string {
 func (*QuotaRow) ProtoMessage() {}
 
 func (x *QuotaRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[8]
+	mi := &file_api_delivery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +769,7 @@ func (x *QuotaRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
 func (*QuotaRow) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{8}
+	return file_api_delivery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuotaRow) GetKind() string {
@@ -704,7 +808,7 @@ type ListDestinationsRequest struct {
 
 func (x *ListDestinationsRequest) Reset() {
 	*x = ListDestinationsRequest{}
-	mi := &file_api_delivery_proto_msgTypes[9]
+	mi := &file_api_delivery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +820,7 @@ func (x *ListDestinationsRequest) String() string {
 func (*ListDestinationsRequest) ProtoMessage() {}
 
 func (x *ListDestinationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[9]
+	mi := &file_api_delivery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +833,7 @@ func (x *ListDestinationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDestinationsRequest.ProtoReflect.Descriptor instead.
 func (*ListDestinationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{9}
+	return file_api_delivery_proto_rawDescGZIP(), []int{11}
 }
 
 type ListDestinationsResponse struct {
@@ -741,7 +845,7 @@ type ListDestinationsResponse struct {
 
 func (x *ListDestinationsResponse) Reset() {
 	*x = ListDestinationsResponse{}
-	mi := &file_api_delivery_proto_msgTypes[10]
+	mi := &file_api_delivery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +857,7 @@ func (x *ListDestinationsResponse) String() string {
 func (*ListDestinationsResponse) ProtoMessage() {}
 
 func (x *ListDestinationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[10]
+	mi := &file_api_delivery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +870,7 @@ func (x *ListDestinationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDestinationsResponse.ProtoReflect.Descriptor instead.
 func (*ListDestinationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{10}
+	return file_api_delivery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListDestinationsResponse) GetDestinations() []*OpenDestination {
@@ -787,7 +891,7 @@ type OpenDestination struct {
 
 func (x *OpenDestination) Reset() {
 	*x = OpenDestination{}
-	mi := &file_api_delivery_proto_msgTypes[11]
+	mi := &file_api_delivery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +903,7 @@ func (x *OpenDestination) String() string {
 func (*OpenDestination) ProtoMessage() {}
 
 func (x *OpenDestination) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[11]
+	mi := &file_api_delivery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +916,7 @@ func (x *OpenDestination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDestination.ProtoReflect.Descriptor instead.
 func (*OpenDestination) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{11}
+	return file_api_delivery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenDestination) GetName() string {
@@ -845,7 +949,7 @@ type WhereaboutsRequest struct {
 
 func (x *WhereaboutsRequest) Reset() {
 	*x = WhereaboutsRequest{}
-	mi := &file_api_delivery_proto_msgTypes[12]
+	mi := &file_api_delivery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +961,7 @@ func (x *WhereaboutsRequest) String() string {
 func (*WhereaboutsRequest) ProtoMessage() {}
 
 func (x *WhereaboutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[12]
+	mi := &file_api_delivery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +974,7 @@ func (x *WhereaboutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereaboutsRequest.ProtoReflect.Descriptor instead.
 func (*WhereaboutsRequest) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{12}
+	return file_api_delivery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WhereaboutsRequest) GetObject() string {
@@ -893,7 +997,7 @@ type WhereaboutsResponse struct {
 
 func (x *WhereaboutsResponse) Reset() {
 	*x = WhereaboutsResponse{}
-	mi := &file_api_delivery_proto_msgTypes[13]
+	mi := &file_api_delivery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1009,7 @@ func (x *WhereaboutsResponse) String() string {
 func (*WhereaboutsResponse) ProtoMessage() {}
 
 func (x *WhereaboutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[13]
+	mi := &file_api_delivery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1022,7 @@ func (x *WhereaboutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereaboutsResponse.ProtoReflect.Descriptor instead.
 func (*WhereaboutsResponse) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{13}
+	return file_api_delivery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WhereaboutsResponse) GetDestination() string {
@@ -959,20 +1063,18 @@ type DeliveryOrder struct {
 	SoleCopy      bool                   `protobuf:"varint,5,opt,name=sole_copy,json=soleCopy,proto3" json:"sole_copy,omitempty"` // each object's list of files goes too, and all is read back
 	Consignments  []*Consignment         `protobuf:"bytes,6,rep,name=consignments,proto3" json:"consignments,omitempty"`
 	ManifestOf    uint64                 `protobuf:"varint,7,opt,name=manifest_of,json=manifestOf,proto3" json:"manifest_of,omitempty"` // the task whose manifest follows the order
-	Retried       bool                   `protobuf:"varint,8,opt,name=retried,proto3" json:"retried,omitempty"`                         // so an earlier manifest may have as many jobs
+	Retried       bool                   `protobuf:"varint,8,opt,name=retried,proto3" json:"retried,omitempty"`                         // so its first jobs may have been delivered long ago
 	TopMarked     bool                   `protobuf:"varint,9,opt,name=top_marked,json=topMarked,proto3" json:"top_marked,omitempty"`    // a claim at a folder on the stores' machines needs the mark at the destination's top
 	Survey        *Survey                `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`                           // if set, the order is only this
 	Mounts        []string               `protobuf:"bytes,11,rep,name=mounts,proto3" json:"mounts,omitempty"`                           // folders, from the destination's top, at which some store has seen a disk mounted
-	CopyOf        *Destination           `protobuf:"bytes,12,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`             // the order fails if the folder lacks something that it has there
-	Dropped       uint32                 `protobuf:"varint,14,opt,name=dropped,proto3" json:"dropped,omitempty"`                        // it fails if the folder has the lists of fewer sole copies
-	Finished      *Finished              `protobuf:"bytes,13,opt,name=finished,proto3" json:"finished,omitempty"`                       // it fails if the folder has a job's files, and not the manifest of such a task
+	Interim       bool                   `protobuf:"varint,15,opt,name=interim,proto3" json:"interim,omitempty"`                        // the task is not done, so the manifest does not get the plain name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeliveryOrder) Reset() {
 	*x = DeliveryOrder{}
-	mi := &file_api_delivery_proto_msgTypes[14]
+	mi := &file_api_delivery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1086,7 @@ func (x *DeliveryOrder) String() string {
 func (*DeliveryOrder) ProtoMessage() {}
 
 func (x *DeliveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[14]
+	mi := &file_api_delivery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1099,7 @@ func (x *DeliveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryOrder.ProtoReflect.Descriptor instead.
 func (*DeliveryOrder) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{14}
+	return file_api_delivery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeliveryOrder) GetDestination() *Destination {
@@ -1077,78 +1179,11 @@ func (x *DeliveryOrder) GetMounts() []string {
 	return nil
 }
 
-func (x *DeliveryOrder) GetCopyOf() *Destination {
+func (x *DeliveryOrder) GetInterim() bool {
 	if x != nil {
-		return x.CopyOf
+		return x.Interim
 	}
-	return nil
-}
-
-func (x *DeliveryOrder) GetDropped() uint32 {
-	if x != nil {
-		return x.Dropped
-	}
-	return 0
-}
-
-func (x *DeliveryOrder) GetFinished() *Finished {
-	if x != nil {
-		return x.Finished
-	}
-	return nil
-}
-
-// Finished is a task whose delivery has been completed.
-type Finished struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
-	Committed     uint32                 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"` // its manifest has at least so many such jobs
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Finished) Reset() {
-	*x = Finished{}
-	mi := &file_api_delivery_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Finished) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Finished) ProtoMessage() {}
-
-func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Finished.ProtoReflect.Descriptor instead.
-func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Finished) GetTask() uint64 {
-	if x != nil {
-		return x.Task
-	}
-	return 0
-}
-
-func (x *Finished) GetCommitted() uint32 {
-	if x != nil {
-		return x.Committed
-	}
-	return 0
+	return false
 }
 
 // Survey is one step in finding out whether the stores see the same folder at a destination's path, which then gets a mark.
@@ -1162,7 +1197,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_api_delivery_proto_msgTypes[16]
+	mi := &file_api_delivery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1209,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[16]
+	mi := &file_api_delivery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1222,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{16}
+	return file_api_delivery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Survey) GetStep() Survey_Step {
@@ -1218,7 +1253,7 @@ type TopView struct {
 
 func (x *TopView) Reset() {
 	*x = TopView{}
-	mi := &file_api_delivery_proto_msgTypes[17]
+	mi := &file_api_delivery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1265,7 @@ func (x *TopView) String() string {
 func (*TopView) ProtoMessage() {}
 
 func (x *TopView) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[17]
+	mi := &file_api_delivery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1278,7 @@ func (x *TopView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopView.ProtoReflect.Descriptor instead.
 func (*TopView) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{17}
+	return file_api_delivery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TopView) GetProbed() bool {
@@ -1292,7 +1327,7 @@ type Consignment struct {
 
 func (x *Consignment) Reset() {
 	*x = Consignment{}
-	mi := &file_api_delivery_proto_msgTypes[18]
+	mi := &file_api_delivery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1339,7 @@ func (x *Consignment) String() string {
 func (*Consignment) ProtoMessage() {}
 
 func (x *Consignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[18]
+	mi := &file_api_delivery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1352,7 @@ func (x *Consignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consignment.ProtoReflect.Descriptor instead.
 func (*Consignment) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{18}
+	return file_api_delivery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Consignment) GetStored() *Stored {
@@ -1348,14 +1383,13 @@ type DeliveryResult struct {
 	Top           *TopView               `protobuf:"bytes,3,opt,name=top,proto3" json:"top,omitempty"`                // of a survey
 	Removed       *uint32                `protobuf:"varint,4,opt,name=removed,proto3,oneof" json:"removed,omitempty"` // jobs that the folder's manifest lacks because their outputs have been removed
 	Mounts        []string               `protobuf:"bytes,5,rep,name=mounts,proto3" json:"mounts,omitempty"`          // of a claim or a survey: as in the order, all that the store remembers
-	Compared      bool                   `protobuf:"varint,6,opt,name=compared,proto3" json:"compared,omitempty"`     // the store heeds copy_of, dropped and finished, which release 0.7 does not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeliveryResult) Reset() {
 	*x = DeliveryResult{}
-	mi := &file_api_delivery_proto_msgTypes[19]
+	mi := &file_api_delivery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1401,7 @@ func (x *DeliveryResult) String() string {
 func (*DeliveryResult) ProtoMessage() {}
 
 func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[19]
+	mi := &file_api_delivery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1414,7 @@ func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryResult.ProtoReflect.Descriptor instead.
 func (*DeliveryResult) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{19}
+	return file_api_delivery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeliveryResult) GetHitch() *Hitch {
@@ -1418,13 +1452,6 @@ func (x *DeliveryResult) GetMounts() []string {
 	return nil
 }
 
-func (x *DeliveryResult) GetCompared() bool {
-	if x != nil {
-		return x.Compared
-	}
-	return false
-}
-
 type Consigned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hitch         *Hitch                 `protobuf:"bytes,1,opt,name=hitch,proto3" json:"hitch,omitempty"`
@@ -1436,7 +1463,7 @@ type Consigned struct {
 
 func (x *Consigned) Reset() {
 	*x = Consigned{}
-	mi := &file_api_delivery_proto_msgTypes[20]
+	mi := &file_api_delivery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1475,7 @@ func (x *Consigned) String() string {
 func (*Consigned) ProtoMessage() {}
 
 func (x *Consigned) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[20]
+	mi := &file_api_delivery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1488,7 @@ func (x *Consigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consigned.ProtoReflect.Descriptor instead.
 func (*Consigned) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{20}
+	return file_api_delivery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Consigned) GetHitch() *Hitch {
@@ -1491,14 +1518,13 @@ type Hitch struct {
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"`   // it will not pass until the owner acts, as when another file has the name
 	Unmarked      bool                   `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"` // the destination's top has no mark
-	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`   // the folder has no mark, and nothing suggests that its disk or server is away
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hitch) Reset() {
 	*x = Hitch{}
-	mi := &file_api_delivery_proto_msgTypes[21]
+	mi := &file_api_delivery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1536,7 @@ func (x *Hitch) String() string {
 func (*Hitch) ProtoMessage() {}
 
 func (x *Hitch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[21]
+	mi := &file_api_delivery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1549,7 @@ func (x *Hitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hitch.ProtoReflect.Descriptor instead.
 func (*Hitch) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{21}
+	return file_api_delivery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hitch) GetReason() string {
@@ -1543,13 +1569,6 @@ func (x *Hitch) GetLasting() bool {
 func (x *Hitch) GetUnmarked() bool {
 	if x != nil {
 		return x.Unmarked
-	}
-	return false
-}
-
-func (x *Hitch) GetDeleted() bool {
-	if x != nil {
-		return x.Deleted
 	}
 	return false
 }
@@ -1593,7 +1612,13 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12,\n" +
-	"\x12allow_equal_inputs\x18\x04 \x01(\bR\x10allowEqualInputs\"8\n" +
+	"\x12allow_equal_inputs\x18\x04 \x01(\bR\x10allowEqualInputs\"G\n" +
+	"\rVerifyRequest\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x14\n" +
+	"\x05again\x18\x02 \x01(\bR\x05again\"^\n" +
+	"\x0eVerifyResponse\x120\n" +
+	"\aexports\x18\x01 \x03(\v2\x16.tess.v1.ExportRequestR\aexports\x12\x1a\n" +
+	"\bverified\x18\x02 \x01(\rR\bverified\"8\n" +
 	"\vKeepRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x06keep_s\x18\x02 \x01(\x01R\x05keepS\" \n" +
@@ -1620,7 +1645,7 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
 	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
-	"\x04task\x18\x04 \x01(\x04R\x04task\"\xf5\x03\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\x9d\x03\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1635,13 +1660,8 @@ const file_api_delivery_proto_rawDesc = "" +
 	"top_marked\x18\t \x01(\bR\ttopMarked\x12'\n" +
 	"\x06survey\x18\n" +
 	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\x12\x16\n" +
-	"\x06mounts\x18\v \x03(\tR\x06mounts\x12-\n" +
-	"\acopy_of\x18\f \x01(\v2\x14.tess.v1.DestinationR\x06copyOf\x12\x18\n" +
-	"\adropped\x18\x0e \x01(\rR\adropped\x12-\n" +
-	"\bfinished\x18\r \x01(\v2\x11.tess.v1.FinishedR\bfinished\"<\n" +
-	"\bFinished\x12\x12\n" +
-	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\rR\tcommitted\"\xb8\x01\n" +
+	"\x06mounts\x18\v \x03(\tR\x06mounts\x12\x18\n" +
+	"\ainterim\x18\x0f \x01(\bR\ainterimJ\x04\b\f\x10\x0f\"\xb8\x01\n" +
 	"\x06Survey\x12(\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x14.tess.v1.Survey.StepR\x04step\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\tR\x05probe\"n\n" +
@@ -1663,27 +1683,26 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vConsignment\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1c\n" +
 	"\tsubfolder\x18\x02 \x01(\tR\tsubfolder\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xeb\x01\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xd5\x01\n" +
 	"\x0eDeliveryResult\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x120\n" +
 	"\tconsigned\x18\x02 \x03(\v2\x12.tess.v1.ConsignedR\tconsigned\x12\"\n" +
 	"\x03top\x18\x03 \x01(\v2\x10.tess.v1.TopViewR\x03top\x12\x1d\n" +
 	"\aremoved\x18\x04 \x01(\rH\x00R\aremoved\x88\x01\x01\x12\x16\n" +
-	"\x06mounts\x18\x05 \x03(\tR\x06mounts\x12\x1a\n" +
-	"\bcompared\x18\x06 \x01(\bR\bcomparedB\n" +
+	"\x06mounts\x18\x05 \x03(\tR\x06mountsB\n" +
 	"\n" +
-	"\b_removed\"j\n" +
+	"\b_removedJ\x04\b\x06\x10\a\"j\n" +
 	"\tConsigned\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x12%\n" +
 	"\x05files\x18\x02 \x03(\v2\x0f.tess.v1.MemberR\x05files\x12\x10\n" +
-	"\x03cut\x18\x03 \x03(\tR\x03cut\"o\n" +
+	"\x03cut\x18\x03 \x03(\tR\x03cut\"[\n" +
 	"\x05Hitch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\alasting\x18\x02 \x01(\bR\alasting\x12\x1a\n" +
-	"\bunmarked\x18\x03 \x01(\bR\bunmarked\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted2\xce\x02\n" +
+	"\bunmarked\x18\x03 \x01(\bR\bunmarkedJ\x04\b\x04\x10\x052\x89\x03\n" +
 	"\aOutputs\x129\n" +
-	"\x06Export\x12\x16.tess.v1.ExportRequest\x1a\x17.tess.v1.DeliveryStatus\x12-\n" +
+	"\x06Export\x12\x16.tess.v1.ExportRequest\x1a\x17.tess.v1.DeliveryStatus\x129\n" +
+	"\x06Verify\x12\x16.tess.v1.VerifyRequest\x1a\x17.tess.v1.VerifyResponse\x12-\n" +
 	"\x04Keep\x12\x14.tess.v1.KeepRequest\x1a\x0f.tess.v1.Expiry\x126\n" +
 	"\x05Quota\x12\x15.tess.v1.QuotaRequest\x1a\x16.tess.v1.QuotaResponse\x12W\n" +
 	"\x10ListDestinations\x12 .tess.v1.ListDestinationsRequest\x1a!.tess.v1.ListDestinationsResponse\x12H\n" +
@@ -1702,7 +1721,7 @@ func file_api_delivery_proto_rawDescGZIP() []byte {
 }
 
 var file_api_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_delivery_proto_goTypes = []any{
 	(Survey_Step)(0),                 // 0: tess.v1.Survey.Step
 	(*Destination)(nil),              // 1: tess.v1.Destination
@@ -1710,57 +1729,59 @@ var file_api_delivery_proto_goTypes = []any{
 	(*DeliveryStatus)(nil),           // 3: tess.v1.DeliveryStatus
 	(*Expiry)(nil),                   // 4: tess.v1.Expiry
 	(*ExportRequest)(nil),            // 5: tess.v1.ExportRequest
-	(*KeepRequest)(nil),              // 6: tess.v1.KeepRequest
-	(*QuotaRequest)(nil),             // 7: tess.v1.QuotaRequest
-	(*QuotaResponse)(nil),            // 8: tess.v1.QuotaResponse
-	(*QuotaRow)(nil),                 // 9: tess.v1.QuotaRow
-	(*ListDestinationsRequest)(nil),  // 10: tess.v1.ListDestinationsRequest
-	(*ListDestinationsResponse)(nil), // 11: tess.v1.ListDestinationsResponse
-	(*OpenDestination)(nil),          // 12: tess.v1.OpenDestination
-	(*WhereaboutsRequest)(nil),       // 13: tess.v1.WhereaboutsRequest
-	(*WhereaboutsResponse)(nil),      // 14: tess.v1.WhereaboutsResponse
-	(*DeliveryOrder)(nil),            // 15: tess.v1.DeliveryOrder
-	(*Finished)(nil),                 // 16: tess.v1.Finished
-	(*Survey)(nil),                   // 17: tess.v1.Survey
-	(*TopView)(nil),                  // 18: tess.v1.TopView
-	(*Consignment)(nil),              // 19: tess.v1.Consignment
-	(*DeliveryResult)(nil),           // 20: tess.v1.DeliveryResult
-	(*Consigned)(nil),                // 21: tess.v1.Consigned
-	(*Hitch)(nil),                    // 22: tess.v1.Hitch
-	(*Stored)(nil),                   // 23: tess.v1.Stored
-	(*Member)(nil),                   // 24: tess.v1.Member
+	(*VerifyRequest)(nil),            // 6: tess.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 7: tess.v1.VerifyResponse
+	(*KeepRequest)(nil),              // 8: tess.v1.KeepRequest
+	(*QuotaRequest)(nil),             // 9: tess.v1.QuotaRequest
+	(*QuotaResponse)(nil),            // 10: tess.v1.QuotaResponse
+	(*QuotaRow)(nil),                 // 11: tess.v1.QuotaRow
+	(*ListDestinationsRequest)(nil),  // 12: tess.v1.ListDestinationsRequest
+	(*ListDestinationsResponse)(nil), // 13: tess.v1.ListDestinationsResponse
+	(*OpenDestination)(nil),          // 14: tess.v1.OpenDestination
+	(*WhereaboutsRequest)(nil),       // 15: tess.v1.WhereaboutsRequest
+	(*WhereaboutsResponse)(nil),      // 16: tess.v1.WhereaboutsResponse
+	(*DeliveryOrder)(nil),            // 17: tess.v1.DeliveryOrder
+	(*Survey)(nil),                   // 18: tess.v1.Survey
+	(*TopView)(nil),                  // 19: tess.v1.TopView
+	(*Consignment)(nil),              // 20: tess.v1.Consignment
+	(*DeliveryResult)(nil),           // 21: tess.v1.DeliveryResult
+	(*Consigned)(nil),                // 22: tess.v1.Consigned
+	(*Hitch)(nil),                    // 23: tess.v1.Hitch
+	(*Stored)(nil),                   // 24: tess.v1.Stored
+	(*Member)(nil),                   // 25: tess.v1.Member
 }
 var file_api_delivery_proto_depIdxs = []int32{
-	9,  // 0: tess.v1.QuotaResponse.rows:type_name -> tess.v1.QuotaRow
-	12, // 1: tess.v1.ListDestinationsResponse.destinations:type_name -> tess.v1.OpenDestination
-	19, // 2: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
-	1,  // 3: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
-	19, // 4: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
-	17, // 5: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
-	1,  // 6: tess.v1.DeliveryOrder.copy_of:type_name -> tess.v1.Destination
-	16, // 7: tess.v1.DeliveryOrder.finished:type_name -> tess.v1.Finished
-	0,  // 8: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
-	23, // 9: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
-	22, // 10: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
-	21, // 11: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
-	18, // 12: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
-	22, // 13: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
-	24, // 14: tess.v1.Consigned.files:type_name -> tess.v1.Member
-	5,  // 15: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
-	6,  // 16: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
-	7,  // 17: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
-	10, // 18: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
-	13, // 19: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
+	5,  // 0: tess.v1.VerifyResponse.exports:type_name -> tess.v1.ExportRequest
+	11, // 1: tess.v1.QuotaResponse.rows:type_name -> tess.v1.QuotaRow
+	14, // 2: tess.v1.ListDestinationsResponse.destinations:type_name -> tess.v1.OpenDestination
+	20, // 3: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
+	1,  // 4: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
+	20, // 5: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
+	18, // 6: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
+	0,  // 7: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
+	24, // 8: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
+	23, // 9: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
+	22, // 10: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
+	19, // 11: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
+	23, // 12: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
+	25, // 13: tess.v1.Consigned.files:type_name -> tess.v1.Member
+	5,  // 14: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
+	6,  // 15: tess.v1.Outputs.Verify:input_type -> tess.v1.VerifyRequest
+	8,  // 16: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
+	9,  // 17: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
+	12, // 18: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
+	15, // 19: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
 	3,  // 20: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
-	4,  // 21: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
-	8,  // 22: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
-	11, // 23: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
-	14, // 24: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 21: tess.v1.Outputs.Verify:output_type -> tess.v1.VerifyResponse
+	4,  // 22: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
+	10, // 23: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
+	13, // 24: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
+	16, // 25: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_delivery_proto_init() }
@@ -1769,14 +1790,14 @@ func file_api_delivery_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
-	file_api_delivery_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_delivery_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_delivery_proto_rawDesc), len(file_api_delivery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,13 @@ func (d *Directory) Destination(name string) *Destination {
 	return nil
 }
 
+// Addresses lists where a store looks for the only copies at a destination: at its present url, and then at its former ones.
+func (d *Directory) Addresses(destination, store string) []*Destination {
+	return slices.DeleteFunc(slices.Concat(d.GetLayout().GetDestinations(), d.GetFormerDestinations()), func(to *Destination) bool {
+		return to.GetName() != destination || !to.ReachedBy(store)
+	})
+}
+
 // Location parses the destination's URL. That of a folder has only a path.
 func (d *Destination) Location() (*url.URL, error) {
 	if path.IsAbs(d.GetUrl()) {

@@ -229,20 +229,21 @@ func (x *PathKey) GetSecret() []byte {
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
 type Directory struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Nodes             []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                      // in name order
-	Layout            *Layout                `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`                                                    // with every default filled in
-	Revoked           []string               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`                                                  // token ids
-	Banned            []string               `protobuf:"bytes,5,rep,name=banned,proto3" json:"banned,omitempty"`                                                    // user names
-	KeyIds            []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`                              // the signing keys in use, newest first
-	Robots            []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                                                    // user names that no person may have, sorted
-	DrainingSites     []string               `protobuf:"bytes,8,rep,name=draining_sites,json=drainingSites,proto3" json:"draining_sites,omitempty"`                 // whose pilots get no new work, sorted
-	DenialsMac        []byte                 `protobuf:"bytes,9,opt,name=denials_mac,json=denialsMac,proto3" json:"denials_mac,omitempty"`                          // the matchmakers' own check of epoch, revoked, banned, key_ids and robots
-	Withdrawn         []*Withdrawal          `protobuf:"bytes,380,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                                            // oldest first
-	RetiredSiteTokens []string               `protobuf:"bytes,381,rep,name=retired_site_tokens,json=retiredSiteTokens,proto3" json:"retired_site_tokens,omitempty"` // the ids of those whose key has been retired, sorted: a session of release 0.7 does not name that key
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Epoch              uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Nodes              []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                       // in name order
+	Layout             *Layout                `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`                                                     // with every default filled in
+	Revoked            []string               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`                                                   // token ids
+	Banned             []string               `protobuf:"bytes,5,rep,name=banned,proto3" json:"banned,omitempty"`                                                     // user names
+	KeyIds             []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`                               // the signing keys in use, newest first
+	Robots             []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                                                     // user names that no person may have, sorted
+	DrainingSites      []string               `protobuf:"bytes,8,rep,name=draining_sites,json=drainingSites,proto3" json:"draining_sites,omitempty"`                  // whose pilots get no new work, sorted
+	DenialsMac         []byte                 `protobuf:"bytes,9,opt,name=denials_mac,json=denialsMac,proto3" json:"denials_mac,omitempty"`                           // the matchmakers' own check of epoch, revoked, banned, key_ids and robots
+	Withdrawn          []*Withdrawal          `protobuf:"bytes,380,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                                             // oldest first
+	RetiredSiteTokens  []string               `protobuf:"bytes,381,rep,name=retired_site_tokens,json=retiredSiteTokens,proto3" json:"retired_site_tokens,omitempty"`  // the ids of those whose key has been retired, sorted: a session of release 0.7 does not name that key
+	FormerDestinations []*Destination         `protobuf:"bytes,390,rep,name=former_destinations,json=formerDestinations,proto3" json:"former_destinations,omitempty"` // each as it was before its url changed, newest first
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -348,6 +349,13 @@ func (x *Directory) GetWithdrawn() []*Withdrawal {
 func (x *Directory) GetRetiredSiteTokens() []string {
 	if x != nil {
 		return x.RetiredSiteTokens
+	}
+	return nil
+}
+
+func (x *Directory) GetFormerDestinations() []*Destination {
+	if x != nil {
+		return x.FormerDestinations
 	}
 	return nil
 }
@@ -3367,7 +3375,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12NoteBackupResponse\"\x13\n" +
 	"\x11GetPathKeyRequest\"!\n" +
 	"\aPathKey\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xff\x02\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xc7\x03\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -3380,7 +3388,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vdenials_mac\x18\t \x01(\fR\n" +
 	"denialsMac\x122\n" +
 	"\twithdrawn\x18\xfc\x02 \x03(\v2\x13.tess.v1.WithdrawalR\twithdrawn\x12/\n" +
-	"\x13retired_site_tokens\x18\xfd\x02 \x03(\tR\x11retiredSiteTokens\"\x85\x02\n" +
+	"\x13retired_site_tokens\x18\xfd\x02 \x03(\tR\x11retiredSiteTokens\x12F\n" +
+	"\x13former_destinations\x18\x86\x03 \x03(\v2\x14.tess.v1.DestinationR\x12formerDestinations\"\x85\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -3731,83 +3740,84 @@ var file_api_grid_proto_goTypes = []any{
 	(*RotateKeyResponse)(nil),      // 49: tess.v1.RotateKeyResponse
 	(*Withdrawal)(nil),             // 50: tess.v1.Withdrawal
 	nil,                            // 51: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 52: tess.v1.Role
-	(*Destination)(nil),            // 53: tess.v1.Destination
+	(*Destination)(nil),            // 52: tess.v1.Destination
+	(Role)(0),                      // 53: tess.v1.Role
 	(*Claims)(nil),                 // 54: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	6,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	7,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
 	50, // 2: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
-	52, // 3: tess.v1.Node.role:type_name -> tess.v1.Role
-	8,  // 4: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	11, // 5: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	12, // 6: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	13, // 7: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	14, // 8: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	15, // 9: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	9,  // 10: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
-	10, // 11: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
-	53, // 12: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	21, // 13: tess.v1.PollDeviceResponse.tokens:type_name -> tess.v1.ExchangeRequest
-	52, // 14: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	5,  // 15: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	25, // 16: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
-	52, // 17: tess.v1.Grant.role:type_name -> tess.v1.Role
-	23, // 18: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	5,  // 19: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	26, // 20: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	51, // 21: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	28, // 22: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	5,  // 23: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	5,  // 24: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	7,  // 25: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	52, // 26: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	40, // 27: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	41, // 28: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	54, // 29: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 30: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	24, // 31: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	29, // 32: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	31, // 33: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	33, // 34: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	34, // 35: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	36, // 36: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	38, // 37: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	41, // 38: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	42, // 39: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	44, // 40: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	46, // 41: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	48, // 42: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	1,  // 43: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
-	3,  // 44: tess.v1.Secrets.GetPathKey:input_type -> tess.v1.GetPathKeyRequest
-	16, // 45: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	17, // 46: tess.v1.Login.BeginDevice:input_type -> tess.v1.BeginDeviceRequest
-	19, // 47: tess.v1.Login.PollDevice:input_type -> tess.v1.PollDeviceRequest
-	21, // 48: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	26, // 49: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	30, // 50: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	32, // 51: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	5,  // 52: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	35, // 53: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	37, // 54: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	39, // 55: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	41, // 56: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	43, // 57: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	45, // 58: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	47, // 59: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	49, // 60: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	2,  // 61: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
-	4,  // 62: tess.v1.Secrets.GetPathKey:output_type -> tess.v1.PathKey
-	15, // 63: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	18, // 64: tess.v1.Login.BeginDevice:output_type -> tess.v1.DeviceCode
-	20, // 65: tess.v1.Login.PollDevice:output_type -> tess.v1.PollDeviceResponse
-	37, // 66: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	52, // 3: tess.v1.Directory.former_destinations:type_name -> tess.v1.Destination
+	53, // 4: tess.v1.Node.role:type_name -> tess.v1.Role
+	8,  // 5: tess.v1.Layout.regions:type_name -> tess.v1.Region
+	11, // 6: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	12, // 7: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	13, // 8: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	14, // 9: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	15, // 10: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	9,  // 11: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
+	10, // 12: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
+	52, // 13: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	21, // 14: tess.v1.PollDeviceResponse.tokens:type_name -> tess.v1.ExchangeRequest
+	53, // 15: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	5,  // 16: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	25, // 17: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
+	53, // 18: tess.v1.Grant.role:type_name -> tess.v1.Role
+	23, // 19: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	5,  // 20: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	26, // 21: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	51, // 22: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	28, // 23: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	5,  // 24: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	5,  // 25: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	7,  // 26: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	53, // 27: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	40, // 28: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	41, // 29: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	54, // 30: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 31: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	24, // 32: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	29, // 33: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	31, // 34: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	33, // 35: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	34, // 36: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	36, // 37: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	38, // 38: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	41, // 39: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	42, // 40: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	44, // 41: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	46, // 42: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	48, // 43: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	1,  // 44: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
+	3,  // 45: tess.v1.Secrets.GetPathKey:input_type -> tess.v1.GetPathKeyRequest
+	16, // 46: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	17, // 47: tess.v1.Login.BeginDevice:input_type -> tess.v1.BeginDeviceRequest
+	19, // 48: tess.v1.Login.PollDevice:input_type -> tess.v1.PollDeviceRequest
+	21, // 49: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	26, // 50: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	30, // 51: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	32, // 52: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	5,  // 53: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	35, // 54: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	37, // 55: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	39, // 56: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	41, // 57: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	43, // 58: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	45, // 59: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	47, // 60: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	49, // 61: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	2,  // 62: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
+	4,  // 63: tess.v1.Secrets.GetPathKey:output_type -> tess.v1.PathKey
+	15, // 64: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	18, // 65: tess.v1.Login.BeginDevice:output_type -> tess.v1.DeviceCode
+	20, // 66: tess.v1.Login.PollDevice:output_type -> tess.v1.PollDeviceResponse
+	37, // 67: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	50, // [50:68] is the sub-list for method output_type
+	32, // [32:50] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }

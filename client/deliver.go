@@ -30,14 +30,19 @@ func undelivered(s *api.TaskStatus, deliveries ...*api.DeliveryStatus) error {
 // The copying goes on if ctx ends. What there is of an incomplete task is copied, and the error then wraps [ErrIncomplete].
 // progress, if not nil, is called twice a second.
 func (c *Client) Export(ctx context.Context, req *api.ExportRequest, progress func(*api.TaskStatus, *api.DeliveryStatus)) (*api.DeliveryStatus, error) {
-	const poll = 500 * time.Millisecond
 	d, err := c.Outputs.Export(ctx, req)
 	if err != nil || req.GetCancel() {
 		return d, err
 	}
+	return c.AwaitDelivery(ctx, req.GetTask(), d, progress)
+}
+
+// AwaitDelivery is the waiting of Export, for the delivery that d names.
+func (c *Client) AwaitDelivery(ctx context.Context, task uint64, d *api.DeliveryStatus, progress func(*api.TaskStatus, *api.DeliveryStatus)) (*api.DeliveryStatus, error) {
+	const poll = 500 * time.Millisecond
 	for {
 		next := time.After(poll)
-		s, err := c.Tasks.Status(ctx, &api.StatusRequest{Task: req.GetTask(), WaitS: poll.Seconds()})
+		s, err := c.Tasks.Status(ctx, &api.StatusRequest{Task: task, WaitS: poll.Seconds()})
 		if err != nil {
 			return d, err
 		}

@@ -31,3 +31,12 @@ A server or pilot of this build does not refuse an old leader. Where it needs a 
   without it `job=mine; echo ${job}`, queued under 0.4, would silently run another command. It can go only if old grids must finish their tasks first. So new scripts with braces still get a tag.
 
 `e2e.TestUpgradeFromRelease06` upgrades a server at a time under load. `TestUpgradeFromRelease04` and `05` open a crashed grid with queued, held and half-done tasks, and start each old role against it.
+
+## Release 0.9: only 0.8 upgrades while running
+
+Two releases later the same growth had come back: two gates, asked in 47 places, a list of requests that a leader of 0.6 would misread, and tags that kept tasks off old pilots. Bug 3120, a delivery that was accepted and never made,
+and bug 4418 existed only in such grids. The rule is now that a release upgrades live only from the one before it, and there is again one gate, `queue.Ruled`.
+
+Every command has at least format 5, at which a member of 0.7 stops. `past06` and `past07` stay, though nothing is held back by them: the format that a command of an old log gives the records decides what later commands count, so it must not change.
+Servers have reported their release since 0.5, so an old one is refused by that. A pilot of 0.6 or 0.7 enters exactly as one of 0.8 does. It is sent away at its first request, by a tag that it lacks, and the check names it.
+The client's one question to the grid is now a call that came with 0.8. Commands of 0.6 and 0.7 are not refused, since that would take code and they ask for nothing that is misread.

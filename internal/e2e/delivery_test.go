@@ -16,6 +16,7 @@ import (
 	"example.org/tess/internal/data/destination"
 	"example.org/tess/internal/data/remote/remotetest"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -93,10 +94,26 @@ func (d depot) fetch(task string, flags ...string) string {
 	return dir
 }
 
+// onlyNewestManifest leaves in a folder's digest the manifest with the most jobs, under the plain name.
+func onlyNewestManifest(dir string, files map[string]string) {
+	most, newest := -1, ""
+	for name, sum := range files {
+		if results.IsManifestName(name) {
+			var m results.Manifest
+			if must(0, json.Unmarshal(must(os.ReadFile(dir+"/"+name)), &m)); len(m.Jobs) > most {
+				most, newest = len(m.Jobs), sum
+			}
+			delete(files, name)
+		}
+	}
+	files[results.ManifestName] = newest
+}
+
 // likeGet wants a folder at the destination to be what get makes, byte for byte.
 func (d depot) likeGet(task, folder string, flags ...string) {
 	d.t.Helper()
 	fetched, delivered := folderDigest(d.fetch(task, flags...)), folderDigest(d.disk+"/"+folder)
+	onlyNewestManifest(d.disk+"/"+folder, delivered)
 	if !maps.Equal(fetched, delivered) {
 		maps.DeleteFunc(delivered, func(name, sum string) bool { return fetched[name] == sum })
 		d.t.Errorf("%s is not the %d files of get; it has of its own: %v", folder, len(fetched), delivered)
@@ -175,7 +192,7 @@ func TestDelivery(t *testing.T) {
 		for _, to := range []string{"disk:busy/7", "disk:busy", "disk:busy/7/0/x"} {
 			ann.says(1, "task "+slow+" is being delivered", "export", task, to)
 		}
-		ann.Run("export", task, "disk:busy/7/fit")
+		ann.Run("export", task, "disk:busy/8")
 		ann.Run("cancel", slow)
 		ann.comesToSay("Exported", "export", task, "disk:busy/7")
 	})

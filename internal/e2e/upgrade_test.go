@@ -277,19 +277,30 @@ func testOldPeers(t *testing.T, old string, before06 bool) {
 	if before06 { // later commands say nothing that this release would misread
 		refuses(t, now.Using(old), "this tess is "+cause, "submit", "--", "true")
 	}
-	// An old origin drops the error with which it is put out, and only exits.
-	for role, want := range map[string]string{"pilot": cause, "cache": cause, "relay": cause, "origin": "", "matchmaker": "upgrade tess"} {
+	runOld := func(role, want string) {
 		p := now.Process(named(now, role)[0])
 		now.Kill(p.Name)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
 		args := slices.DeleteFunc(slices.Clone(p.Argv[1:]), func(arg string) bool { return arg == "--allow-unguarded" }) // which it lacks
 		out, err := exec.CommandContext(ctx, old, args...).CombinedOutput()
 		if ctx.Err() != nil || !strings.Contains(string(out), want) {
 			t.Errorf("an old %s ended with %v, and said:\n%s", role, err, out)
 		}
-		cancel()
 		startNodes(t, now, p.Name)
+	}
+	// An old origin drops the error with which it is put out, and only exits.
+	for role, want := range map[string]string{"cache": cause, "relay": cause, "origin": "", "matchmaker": "upgrade tess"} {
+		runOld(role, want)
 	}
 	awaitHealthy(now)
 	g.checkRecords(t, now)
+	if before06 {
+		runOld("pilot", cause)
+	} else { // it enters as one of 0.8 does, and is sent away at its first request
+		runOld("pilot", "leaving")
+		if problems, _, _ := now.Try("grid", "--check"); !strings.Contains(problems, cause) {
+			t.Errorf("the check does not name the old pilot: %s", problems)
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
@@ -58,7 +59,8 @@ func (f *flow) claim() error {
 }
 
 // finish has the manifest written that `tess get` would write for the owner. It returns at most how many removed jobs the folder lacks.
-func (f *flow) finish(owner *api.Claims, retries int) (lacks uint32, _ error) {
+func (f *flow) finish(owner *api.Claims, s *api.TaskStatus) (lacks uint32, _ error) {
+	retries := len(s.GetRetries())
 	order, err := f.order()
 	if err != nil {
 		return 0, err
@@ -75,7 +77,7 @@ func (f *flow) finish(owner *api.Claims, retries int) (lacks uint32, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	order.ManifestOf, order.Retried = f.GetTask(), retries > 0
+	order.ManifestOf, order.Retried, order.Interim = f.GetTask(), retries > 0, s.GetState() != queue.Done
 	lacks = math.MaxUint32
 	_, err = f.p.inTurn(f.ctx, order.GetDestination(), nil, func(store string) error {
 		result, err := f.p.ask(f.ctx, store, order, io.NewSectionReader(spool, 0, size))

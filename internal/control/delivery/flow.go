@@ -162,7 +162,7 @@ func (f *flow) read(r pebble.Reader) error {
 		owner := &api.Claims{Role: api.Role_ROLE_USER, Name: f.user, Groups: chain[0].Info.GetGroups()}
 		removed, lacks := all[i].GetRemoved(), uint32(0)
 		f.alone(func() (err error) {
-			lacks, err = f.finish(owner, len(s.GetRetries()))
+			lacks, err = f.finish(owner, s)
 			return err
 		}, func() { f.advance.Close, f.advance.Found = true, removed-min(removed, lacks) })
 	}

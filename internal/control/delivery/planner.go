@@ -183,17 +183,12 @@ func (p *planner) log() {
 
 // propose leaves out what was done where a destination no longer is.
 func (p *planner) propose(flows []*flow, advances []*queue.Advance) error {
-	release, err := p.Hold(p.ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
 	c := &queue.Delivered{}
 	for i, f := range flows {
 		if !f.hasMoved(f.destination()) {
 			c.Advances = append(c.Advances, advances[i])
 		}
 	}
-	_, err = p.Front.Propose(p.ctx, &queue.Command{Kind: &queue.Command_Delivered{Delivered: c}})
+	_, err := p.Front.Propose(p.ctx, &queue.Command{Kind: &queue.Command_Delivered{Delivered: c}})
 	return err
 }

@@ -2,6 +2,14 @@
 // keeps groups' quotas in the log, and removes tasks that have expired. It answers the Outputs service.
 //
 // The log has which jobs have been delivered. What is under way is only in memory, so a new leader orders it again.
+//
+// A job's output goes through three states. It is committed, and on the stores. It is delivered, once every file is at the
+// destination and has matched its hash. With --drop-copies it is then dropped: every file has been read back, and the log
+// has a tombstone for the stores' copies. The invariant is that no copy is dropped before that reading.
+//
+// Custody ends there. tess cannot lock another's storage, so it does not watch it, and no change to the layout waits for it.
+// It adds to a folder, and never replaces or deletes there. It keeps the addresses at which it has left outputs, looks at each
+// for whoever reads one, and verifies what it finds. Verify reads everything back on request, as after a move.
 package delivery
 
 import (
@@ -11,12 +19,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
@@ -48,9 +54,6 @@ type Service struct {
 	delays sync.Map // by target: why it does not get on
 	gates  sync.Map // by destination and url
 
-	pausedMove atomic.Pointer[move]
-	advancing  *semaphore.Weighted // held while advances are logged, and while a destination is moved
-
 	mu    sync.Mutex
 	news  map[uint64]bool // tasks; nil unless it leads
 	heard chan struct{}
@@ -65,7 +68,7 @@ type target struct {
 
 // New returns a service.
 func New(cfg Config) *Service {
-	svc := &Service{Config: cfg, heard: make(chan struct{}, 1), advancing: semaphore.NewWeighted(1)}
+	svc := &Service{Config: cfg, heard: make(chan struct{}, 1)}
 	delayed := prometheus.GaugeOpts{Name: "tess_deliveries_delayed", Help: "Deliveries that a destination, a store or a file in the way holds up."}
 	promauto.With(cfg.Front.Node.Metrics).NewGaugeFunc(delayed, func() (count float64) {
 		for range svc.delays.Range {
@@ -249,7 +252,7 @@ func (svc *Service) DescribeJob(r pebble.Reader, chain queue.Chain, job *queue.J
 		if done, err = all[i].Has(r, job.Number); done {
 			lines = append(lines, fmt.Sprintf("its outputs are at %s/%s", all[i].To(), results.JobFolder(job.Number)))
 			if all[i].GetDropCopies() && !job.History.GetDropped() {
-				lines = append(lines, "the stores have kept their copies, since that destination was no longer durable, or a store may have been of release 0.6: export the task there again to drop them")
+				lines = append(lines, "the stores have kept their copies, since that destination was no longer durable: export the task there again to drop them")
 			}
 		} else {
 			lines = append(lines, fmt.Sprintf("its outputs have yet to reach %s: see `tess why %d`", all[i].To(), task))

@@ -126,8 +126,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	users.Mount(handle)
 	told.disk = users.Disk
-	members.MayMoveDestination, members.HoldDeliveries = users.MayMoveDestination, users.HoldDeliveries
-	members.MayLeaveDestinations = users.MayLeaveDestinations
 	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &datasets.Stranded{Service: users.Datasets}

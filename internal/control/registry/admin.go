@@ -25,20 +25,19 @@ func (s *Service) GetDirectory(ctx context.Context, _ *api.GetDirectoryRequest) 
 // Apply implements api.AdminHandler.
 func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyResponse, error) {
 	resp := new(api.ApplyResponse)
-	return resp, s.whileMovable(ctx, req.GetLayout(), func(ctx context.Context) error {
-		_, err := s.change(ctx, func(next *State) error {
-			if req.DryRun {
-				next = proto.CloneOf(next)
-			}
-			before := proto.CloneOf(next.Directory)
-			if err := next.setLayout(req.Layout); err != nil {
-				return err
-			}
-			resp.Changes = describeChanges(before.Layout, next.Directory.Layout)
-			return s.keepsOnlyCopies(before, next.Directory, "")
-		})
-		return err
+	_, err := s.change(ctx, func(next *State) error {
+		if req.DryRun {
+			next = proto.CloneOf(next)
+		}
+		before := proto.CloneOf(next.Directory)
+		if err := next.setLayout(req.Layout); err != nil {
+			return err
+		}
+		next.Directory.FormerDestinations = formerDestinations(before, next.Directory)
+		resp.Changes = describeChanges(before.Layout, next.Directory.Layout)
+		return s.keepsOnlyCopies(before, next.Directory, "")
 	})
+	return resp, err
 }
 
 // IssueToken implements api.AdminHandler.
@@ -102,11 +101,6 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 		return new(api.SetNodeStateResponse), nil
 	} else if target == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no server named %q", req.Name))
-	}
-	if target.Role == api.Role_ROLE_STORE && req.State != api.SetNodeStateRequest_STATE_ACTIVE && s.MayLeaveDestinations != nil {
-		if err := s.MayLeaveDestinations(ctx, req.Name); err != nil {
-			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-		}
 	}
 	if removing && target.Role == api.Role_ROLE_STORE && s.MayRemoveStore != nil && staying(state.Directory, target) >= 2 { // with fewer it is refused below
 		if err := s.MayRemoveStore(ctx, req.Name); err != nil {

@@ -1,47 +1,22 @@
 package registry
 
 import (
-	"context"
 	"fmt"
-	"path"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 )
 
-// whileMovable calls change once the destinations that a layout moves have been checked, and holds their deliveries up meanwhile.
-// The check comes before the change, and not within it, since it waits for storage outside the grid.
-func (s *Service) whileMovable(ctx context.Context, next *api.Layout, change func(context.Context) error) error {
-	state, err := s.latest(ctx)
-	if err != nil {
-		return err
-	}
-	d := state.GetDirectory()
-	moved := slices.DeleteFunc(slices.Clone(next.GetDestinations()), func(to *api.Destination) bool { return !isMove(d, d.Destination(to.GetName()), to) })
-	if len(moved) == 0 || s.MayMoveDestination == nil {
-		return change(ctx)
-	}
-	ctx, release, err := s.HoldDeliveries(ctx)
-	if err != nil {
-		return connect.NewError(connect.CodeUnavailable, err)
-	}
-	defer release()
-	for _, to := range moved {
-		if err := s.MayMoveDestination(ctx, d.Destination(to.GetName()), to); err != nil {
-			return connect.NewError(connect.CodeFailedPrecondition, err)
-		}
-	}
-	return change(context.WithoutCancel(ctx)) // or the hold could end before it is logged
-}
-
-// isMove counts a path that a store is no longer to use, since it may be another disk for the other stores.
-func isMove(d *api.Directory, from, to *api.Destination) bool {
-	return from.GetUrl() != to.GetUrl() || path.IsAbs(to.GetUrl()) && slices.ContainsFunc(d.Servers(api.Role_ROLE_STORE, ""), func(n *api.Node) bool {
-		return from.ReachedBy(n.GetName()) && !to.ReachedBy(n.GetName())
+// formerDestinations returns the addresses that the destinations of a new layout have had. Only copies may still lie at any of them.
+func formerDestinations(before, after *api.Directory) []*api.Destination {
+	seen := map[[2]string]bool{}
+	return slices.DeleteFunc(slices.Concat(before.GetLayout().GetDestinations(), before.GetFormerDestinations()), func(was *api.Destination) bool {
+		now, key := after.Destination(was.GetName()), [2]string{was.GetName(), was.GetUrl()}
+		defer func() { seen[key] = true }()
+		return now == nil || now.GetUrl() == was.GetUrl() || seen[key]
 	})
 }
 

@@ -33,12 +33,6 @@ type Service struct {
 	MayRemoveStore func(ctx context.Context, name string) error
 	// MayRemoveOrigin, if set, must agree before an origin is removed.
 	MayRemoveOrigin func(ctx context.Context, nodes []*api.NodeState, name string) error
-	// MayLeaveDestinations, if set, must agree before a store is drained or removed.
-	MayLeaveDestinations func(ctx context.Context, store string) error
-	// MayMoveDestination, if set, must agree before a destination gets another url.
-	MayMoveDestination func(ctx context.Context, from, to *api.Destination) error
-	// HoldDeliveries is set with it, and keeps its answer true until release is called, for what is proposed under held.
-	HoldDeliveries func(ctx context.Context) (held context.Context, release func(), _ error)
 
 	changing sync.Mutex // one change to the state at a time
 

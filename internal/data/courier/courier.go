@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"path"
 	"slices"
@@ -65,7 +64,7 @@ type Courier struct {
 	remembering sync.Mutex // mounts
 
 	mu       sync.Mutex
-	opened   map[string]*opened // by name
+	opened   map[[2]string]*opened // by name and url
 	recalled map[string]*recalled
 }
 
@@ -100,7 +99,7 @@ func (d *opened) look(ctx context.Context, patience time.Duration, do func(conte
 func New(n *node.Node, shelf Shelf, peers *liveness.Client) *Courier {
 	return &Courier{
 		node: n, shelf: shelf, peers: peers, leader: api.NewOutputsClient(n.Control, dial.MatchmakerURL),
-		opened: map[string]*opened{}, recalled: map[string]*recalled{},
+		opened: map[[2]string]*opened{}, recalled: map[string]*recalled{},
 		delivered: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tess_store_delivered_bytes_total", Help: "Bytes of outputs copied to destinations, or found there.",
 		}),
@@ -113,14 +112,15 @@ func (c *Courier) destination(cfg *api.Destination) (*opened, error) {
 	const looksAtOnce = 128
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if known := c.opened[cfg.GetName()]; known == nil || !proto.Equal(known.cfg, cfg) {
+	key := [2]string{cfg.GetName(), cfg.GetUrl()}
+	if known := c.opened[key]; known == nil || !proto.Equal(known.cfg, cfg) {
 		d, err := destination.Open(cfg, c.node.Dialer.DialContext)
 		if err != nil {
 			return nil, err
 		}
-		c.opened[cfg.GetName()] = &opened{d, cfg, semaphore.NewWeighted(looksAtOnce)}
+		c.opened[key] = &opened{d, cfg, semaphore.NewWeighted(looksAtOnce)}
 	}
-	return c.opened[cfg.GetName()], nil
+	return c.opened[key], nil
 }
 
 // Deliver answers a request to api.DeliverPath.
@@ -140,16 +140,17 @@ func (c *Courier) Deliver(r *http.Request, beat *liveness.Heartbeat) ([]byte, er
 	if t.markSeen { // a disk may have been unmounted meanwhile, and a maintenance page differs from every file
 		err = cmp.Or(t.checkMark(r.Context()), err)
 	}
-	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err), Removed: t.removed, Mounts: *t.mounts.Load(), Compared: true})
+	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err), Removed: t.removed, Mounts: *t.mounts.Load()})
 }
 
 func hitch(err error) *api.Hitch {
 	if err == nil {
 		return nil
 	}
+	lasting := []error{destination.ErrTaken, destination.ErrName, errForeign, errNested, errLost, ErrMissing}
 	return &api.Hitch{
-		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked), Deleted: errors.Is(err, errDeleted),
-		Lasting: errors.Is(err, destination.ErrTaken) || errors.Is(err, destination.ErrName) || errors.Is(err, errForeign) || errors.Is(err, errLost),
+		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked),
+		Lasting: slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(err, kind) }),
 	}
 }
 
@@ -181,18 +182,6 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		}
 		if t.markSeen, t.folder = true, t.folder.Made(); t.order.GetManifestOf() != 0 {
 			return nil, t.putManifest(ctx, rest)
-		} else if t.order.GetCopyOf() != nil {
-			if err := d.look(ctx, t.patience(), t.checkCopy); !errors.Is(err, errNoOriginal) {
-				return nil, err
-			}
-		}
-		if t.order.GetFinished() != nil {
-			if err := t.checkFinished(ctx); err != nil {
-				return nil, err
-			}
-		}
-		if t.order.GetDropped() > 0 {
-			return nil, t.checkDropped(ctx)
 		}
 	}
 	orders := t.order.GetConsignments()
@@ -212,120 +201,6 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		return consigned, nil
 	}
 	return consigned, t.folder.Flush(slices.Concat(names...)...)
-}
-
-// checkDropped counts the lists of a folder of sole copies, and looks for the last file of some of them.
-func (t *trip) checkDropped(ctx context.Context) error {
-	jobs, err := t.folder.Sample(ctx, listName(""), int(t.order.GetDropped()))
-	if err != nil {
-		return err
-	}
-	looks, ctx := errgroup.WithContext(ctx)
-	looks.SetLimit(objectsAtOnce)
-	for _, job := range slices.DeleteFunc(jobs, func(name string) bool { return !isShown(name) }) {
-		looks.Go(func() error {
-			defer t.moved()
-			list, _, err := t.folder.Read(ctx, listName(job), 0)
-			if err != nil {
-				return err
-			}
-			defer list.Close()
-			head, err := io.ReadAll(io.LimitReader(list, 2*parcel.MaxManifest))
-			m, parseErr := parcel.ParseHead(head)
-			if err = cmp.Or(err, parseErr); err != nil || len(m.Shown()) == 0 {
-				return err
-			}
-			last := m.Shown()[len(m.Shown())-1]
-			if size, err := t.folder.Size(ctx, path.Join(job, last.Name)); err != nil || size != last.Size {
-				return fmt.Errorf("it lacks %s, or part of it", path.Join(job, last.Name))
-			}
-			return nil
-		})
-	}
-	return looks.Wait()
-}
-
-// errNoOriginal says that a store has the disk or the credentials of only the new place.
-var errNoOriginal = errors.New("the old folder is not seen from here")
-
-func (t *trip) checkCopy(ctx context.Context) error {
-	old, err := t.destination(t.order.GetCopyOf())
-	if err != nil || old.cfg.GetUrl() == t.order.GetDestination().GetUrl() {
-		return errNoOriginal
-	}
-	original := old.In(t.order.GetFolder(), t.moved)
-	if _, err := original.Size(ctx, results.MarkName); err != nil {
-		return errNoOriginal
-	}
-	return t.folder.CheckCopy(ctx, original, results.ManifestName)
-}
-
-// checkMark keeps a task out of another's folder. The mark is made once, so it also shows that this store sees the same storage as the others.
-func (t *trip) checkMark(ctx context.Context) (err error) {
-	mark := destination.Small(results.MarkName, []byte(t.order.GetOwner()))
-	if err = t.folder.Check(ctx, mark.File); errors.Is(err, fs.ErrNotExist) && t.order.GetClaim() {
-		if err = t.checkFree(ctx); err == nil {
-			err = t.folder.Put(ctx, mark, false)
-		}
-	}
-	if err == nil && t.order.GetClaim() {
-		err = t.folder.Flush(mark.Name)
-	}
-	switch {
-	case errors.Is(err, destination.ErrTaken) && t.isAnothers(ctx):
-		return fmt.Errorf("the folder is not this task's: %w", err)
-	case errors.Is(err, destination.ErrTaken):
-		return fmt.Errorf("something else is given for the folder's %s, such as a login page", mark.Name)
-	case errors.Is(err, fs.ErrNotExist) && !t.order.GetClaim():
-		return fmt.Errorf("the folder's %s is not seen from here, %w", mark.Name, t.whyUnseen())
-	}
-	return err
-}
-
-var errDeleted = errors.New("as if it had been removed or its disk were not mounted")
-
-func (t *trip) whyUnseen() error {
-	// A WebDAV server does not show its mounts.
-	if top := t.order.GetDestination().GetUrl(); path.IsAbs(top) && t.checkMounts(top) != nil || strings.HasPrefix(top, "http") {
-		return errors.New("as if it had been removed, its disk were not mounted or its server were away")
-	}
-	return errDeleted
-}
-
-// checkFree refuses to begin a folder under an empty mount point, or one with files that would pass for the task's.
-func (t *trip) checkFree(ctx context.Context) error {
-	if top := t.order.GetDestination().GetUrl(); t.order.GetTopMarked() && path.IsAbs(top) {
-		if err := t.checkTop(t.order.GetDestination()); err != nil {
-			return err
-		} else if err := t.checkMounts(top); err != nil {
-			return err
-		}
-	}
-	found, err := t.folder.Find(ctx, isShown)
-	if found == "" {
-		return err
-	}
-	mark, _, err := t.folder.Read(ctx, results.MarkName, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the folder already holds %q, which is never overwritten and %w", found, errForeign)
-	} else if err != nil {
-		return err
-	}
-	return mark.Close() // it has been claimed meanwhile
-}
-
-// isShown reports whether an entry of a task's folder is a job's folder or the manifest.
-func isShown(entry string) bool { return results.Owns(entry) && !strings.HasPrefix(entry, ".") }
-
-// isAnothers reports whether the folder has some task's mark, or is no folder.
-func (t *trip) isAnothers(ctx context.Context) bool {
-	r, _, err := t.folder.Read(ctx, results.MarkName, 0)
-	if err != nil {
-		return errors.Is(err, destination.ErrTaken)
-	}
-	defer r.Close()
-	text, err := io.ReadAll(io.LimitReader(r, 1<<10))
-	return err == nil && results.IsMark(string(text)) && string(text) != t.order.GetOwner()
 }
 
 // listName is where the head of a parcel is kept, if the destination may come to have its only copy.
@@ -353,7 +228,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 		from = func(offset, length int64) (io.ReadCloser, error) {
 			return io.NopCloser(io.NewSectionReader(object, offset, length)), nil
 		}
-	} else if len(c.GetHolders()) == 0 {
+	} else if len(c.GetHolders()) == 0 || errors.Is(openErr, ErrMissing) {
 		return nil, openErr
 	}
 	m, err := readHead(from, id.Hash)

@@ -18,10 +18,8 @@ import (
 	"example.org/tess/internal/results"
 )
 
-// putManifest ends a delivery. The manifest is the one file that may be replaced, by that of the same task after a retry.
-//
-// A store that was paused with an older one cannot put that back: it looks at the present manifest only once its own is a whole part,
-// and Tidy removes the part of any that looked before this one was there.
+// putManifest ends a delivery. A manifest is never replaced, so a late or repeated order can only add one that was once true.
+// The first of a task that is done gets the plain name. Any other is named by its committed jobs, which only grow in number.
 func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 	spool, err := os.CreateTemp(t.node.Dir, "manifest-")
 	if err != nil {
@@ -44,10 +42,13 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 		File: parcel.File{Name: results.ManifestName, Size: size, Hash: parcel.Hash(hasher.Sum(nil))},
 		Open: func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(spool, 0, size)), nil },
 	}
-	removed := map[uint32]bool{}
-	if err := results.EachJob(io.NewSectionReader(spool, 0, size), func(job results.Job) error {
+	text = io.NewSectionReader(spool, 0, size)
+	listed, removed := map[uint32]parcel.Hash{}, map[uint32]bool{}
+	if err := results.EachJob(text, func(job results.Job) error {
 		if t.moved(); job.Removed() {
 			removed[job.Job] = true
+		} else if job.Files != nil {
+			listed[job.Job] = digest(job)
 		}
 		return ctx.Err()
 	}); err != nil {
@@ -59,25 +60,81 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 			return err
 		}
 	}
-	if err = t.folder.Put(ctx, file, false); errors.Is(err, destination.ErrTaken) {
-		if stands, lacks, err := t.stillStands(ctx, jobs, removed); err != nil {
-			return err
-		} else if stands {
-			*t.removed = uint32(lacks)
-			return t.folder.Tidy(ctx)
-		}
-		err = t.folder.Replace(ctx, file, func() error { return t.checkOlder(ctx, jobs) })
+	if !t.order.GetInterim() {
+		err = t.addManifest(ctx, file, jobs, listed, removed)
+	}
+	if file.Name = results.NumberedManifest(jobs); t.order.GetInterim() || errors.Is(err, errOlder) {
+		err = t.addManifest(ctx, file, jobs, listed, removed)
 	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(t.folder.Tidy(ctx), t.folder.Flush(file.Name)); err != nil {
-		return err
+	return t.folder.Tidy(ctx)
+}
+
+var errOlder = fmt.Errorf("an earlier manifest has that name, and %w", destination.ErrTaken)
+
+// addManifest accepts another manifest under the name, if that lists the same files for every job that still has any. One from before some
+// jobs were removed from the grid says more than this one can, and those jobs are not lacking if their files are still as it lists them.
+func (t *trip) addManifest(ctx context.Context, file destination.File, jobs int, listed map[uint32]parcel.Hash, removed map[uint32]bool) error {
+	taken := t.folder.Put(ctx, file, true)
+	if taken == nil {
+		return t.folder.Flush(file.Name)
+	} else if !errors.Is(taken, destination.ErrTaken) {
+		return taken
 	}
-	if err := t.folder.Check(ctx, file.File); err != nil {
-		return fmt.Errorf("the manifest did not stay as it was written: %s", err.Error()) // which the next try mends
+	had, err := readFrom(ctx, t.folder, file.Name, func(text io.Reader) (int, error) { return results.CountCommitted(text, t.order.GetManifestOf()) })
+	if err != nil {
+		return err
+	} else if had < 0 {
+		return taken
+	} else if had < jobs {
+		return errOlder
+	}
+	var kept []results.Job
+	same, err := readFrom(ctx, t.folder, file.Name, func(text io.Reader) (same int, _ error) {
+		err := results.EachJob(text, func(job results.Job) error {
+			if t.moved(); removed[job.Job] && !job.Removed() {
+				kept = append(kept, job)
+			} else if listed[job.Job] == digest(job) {
+				same++
+			}
+			return ctx.Err()
+		})
+		return same, err
+	})
+	if err != nil || same < len(listed) {
+		return cmp.Or(err, taken)
+	}
+	for _, job := range kept {
+		if err := t.checkFiles(ctx, job); err == nil {
+			*t.removed--
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, destination.ErrTaken) {
+			return err
+		}
+	}
+	return t.folder.Flush(file.Name)
+}
+
+func digest(job results.Job) parcel.Hash { return blake3.Sum256(fmt.Appendf(nil, "%#v", job.Files)) }
+
+func (t *trip) checkFiles(ctx context.Context, job results.Job) error {
+	for _, f := range job.Files {
+		hash, _ := hex.DecodeString(f.BLAKE3) // a bad one fits no file
+		if err := t.folder.Check(ctx, parcel.File{Name: results.JobFolder(job.Job) + "/" + f.Name, Size: f.Size, Hash: parcel.HashFrom(hash)}); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func readFrom[T any](ctx context.Context, f *destination.Folder, name string, read func(io.Reader) (T, error)) (none T, _ error) {
+	r, _, err := f.Read(ctx, name, 0)
+	if err != nil {
+		return none, err
+	}
+	defer r.Close()
+	return read(r)
 }
 
 var errLost = errors.New("since it was delivered: export the task there again")
@@ -100,69 +157,4 @@ func (t *trip) checkListed(ctx context.Context, manifest io.Reader) error {
 		return ctx.Err()
 	})
 	return cmp.Or(looks.Wait(), err)
-}
-
-// checkOlder refuses unless the manifest in the folder is the task's own, from before it had so many committed jobs.
-func (t *trip) checkOlder(ctx context.Context, jobs int) error {
-	had, err := t.countCommitted(ctx, t.order.GetManifestOf())
-	if err == nil && (had < 0 || had > jobs || had == jobs && !t.order.GetRetried() && *t.removed == 0) {
-		return fmt.Errorf("a different %s is there, and %w", results.ManifestName, destination.ErrTaken)
-	}
-	return err
-}
-
-// stillStands reports whether the folder's manifest is the task's own from before some jobs' outputs were removed from the grid, and their
-// files are still as it lists them. It then says more than a new one could. lacks counts the removed jobs that it does not list either.
-func (t *trip) stillStands(ctx context.Context, jobs int, removed map[uint32]bool) (stands bool, lacks int, err error) {
-	if had, err := t.countCommitted(ctx, t.order.GetManifestOf()); had != jobs || err != nil {
-		return false, 0, err
-	}
-	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
-	if err != nil {
-		return false, 0, err
-	}
-	defer text.Close()
-	lacks = len(removed)
-	var files []parcel.File
-	err = results.EachJob(text, func(job results.Job) error {
-		if removed[job.Job] && !job.Removed() {
-			lacks--
-			for _, f := range job.Files {
-				hash, _ := hex.DecodeString(f.BLAKE3) // a bad one fits no file
-				files = append(files, parcel.File{Name: results.JobFolder(job.Job) + "/" + f.Name, Size: f.Size, Hash: parcel.HashFrom(hash)})
-			}
-		}
-		return nil
-	})
-	for i := 0; i < len(files) && err == nil; i++ {
-		err = t.folder.Check(ctx, files[i])
-	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, destination.ErrTaken) {
-		return false, 0, nil
-	}
-	return err == nil && 0 <= lacks && lacks < len(removed), lacks, err
-}
-
-// checkFinished fails for a copy of the folder that was made before its delivery was completed. One that its owner has emptied passes.
-func (t *trip) checkFinished(ctx context.Context) error {
-	want := t.order.GetFinished()
-	had, err := t.countCommitted(ctx, want.GetTask())
-	if errors.Is(err, fs.ErrNotExist) {
-		var found string
-		if found, err = t.folder.Find(ctx, isShown); found != "" {
-			return fmt.Errorf("it has %s, and no %s", found, results.ManifestName)
-		}
-	} else if err == nil && had < int(want.GetCommitted()) {
-		return fmt.Errorf("its %s is not the last", results.ManifestName)
-	}
-	return err
-}
-
-func (t *trip) countCommitted(ctx context.Context, task uint64) (int, error) {
-	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
-	if err != nil {
-		return 0, err
-	}
-	defer text.Close()
-	return results.CountCommitted(text, task)
 }

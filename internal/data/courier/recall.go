@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/zeebo/blake3"
 
 	"example.org/tess/api"
@@ -32,6 +31,7 @@ var (
 // recalled is where an object was found a moment ago.
 type recalled struct {
 	manifest  *parcel.Manifest
+	storage   *opened
 	folder    *destination.Folder
 	subfolder string
 	mark      parcel.File
@@ -72,22 +72,47 @@ func (c *Courier) remember(key string, at *recalled) {
 
 func (c *Courier) find(ctx context.Context, key string) (*recalled, error) {
 	where, err := c.leader.Whereabouts(ctx, &api.WhereaboutsRequest{Object: key})
-	if connect.CodeOf(err) == connect.CodeUnimplemented || err == nil && where.GetDestination() == "" { // nothing is dropped while release 0.6 may lead
+	if err == nil && where.GetDestination() == "" {
 		return nil, ErrNowhere
 	} else if err != nil {
 		return nil, err
 	}
-	cfg := c.node.Directory().Destination(where.GetDestination())
+	directory := c.node.Directory()
+	cfg := directory.Destination(where.GetDestination())
 	if cfg == nil {
 		return nil, fmt.Errorf("its only copy is at the destination %s, which grid.yaml no longer has", where.GetDestination())
 	} else if !cfg.ReachedBy(c.node.Name) {
 		return nil, fmt.Errorf("its only copy is at %s, which this store may not use", cfg.GetName())
 	}
+	at, err := c.findAt(ctx, cfg, where)
+	if formers := directory.Addresses(cfg.GetName(), c.node.Name)[1:]; len(formers) > 0 && (err != nil || !c.isWhole(ctx, at)) {
+		for _, former := range formers { // one may have been retired, so it can only help, and the verdict is that of the present url
+			if there, err := c.findAt(ctx, former, where); err == nil && c.isWhole(ctx, there) {
+				return there, nil
+			}
+		}
+	}
+	return at, err
+}
+
+// isWhole goes by sizes. The bytes are verified as they are read.
+func (c *Courier) isWhole(ctx context.Context, at *recalled) bool {
+	return at.storage.look(ctx, c.patience(), func(ctx context.Context) error {
+		for _, f := range at.manifest.Shown() {
+			if size, err := at.folder.Size(ctx, path.Join(at.subfolder, f.Name)); err != nil || size != f.Size {
+				return ErrMissing
+			}
+		}
+		return nil
+	}) == nil
+}
+
+func (c *Courier) findAt(ctx context.Context, cfg *api.Destination, where *api.WhereaboutsResponse) (*recalled, error) {
 	d, err := c.destination(cfg)
 	if err != nil {
 		return nil, err
 	}
-	at := &recalled{folder: d.In(where.GetFolder(), func() {}), subfolder: where.GetConsignment().GetSubfolder()}
+	at := &recalled{storage: d, folder: d.In(where.GetFolder(), func() {}), subfolder: where.GetConsignment().GetSubfolder()}
 	at.mark = destination.Small(results.MarkName, []byte(results.Mark(where.GetTask(), c.node.Authority().Certificate))).File
 	err = d.look(ctx, c.patience(), func(ctx context.Context) error {
 		head, err := at.read(ctx, listName(at.subfolder), 0, -1)

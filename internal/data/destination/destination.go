@@ -56,7 +56,6 @@ type write struct {
 	File
 	in         *Folder
 	name, part string
-	mayReplace func() error // if set, it is asked once the file is whole, and the name may be taken
 }
 
 // A Destination is safe for concurrent use.
@@ -121,6 +120,15 @@ func (f *Folder) Read(ctx context.Context, name string, offset int64) (io.ReadCl
 	return f.backend.read(ctx, name, offset, false)
 }
 
+// Size fails with fs.ErrNotExist for a file that is not there.
+func (f *Folder) Size(ctx context.Context, name string) (int64, error) {
+	r, size, err := f.Read(ctx, name, 0)
+	if err != nil {
+		return 0, err
+	}
+	return size, r.Close()
+}
+
 // Check reads a file back. One that differs is ErrTaken, and one that is not there fs.ErrNotExist.
 func (f *Folder) Check(ctx context.Context, file parcel.File) error {
 	name, err := f.locate(file.Name)
@@ -162,24 +170,19 @@ func (f *Folder) put(ctx context.Context, file File, readBack bool) error {
 	if err := f.Check(ctx, file.File); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	err := f.write(ctx, file, nil)
+	err := f.write(ctx, file)
 	if errors.Is(err, fs.ErrExist) || err == nil && readBack {
 		return f.Check(ctx, file.File)
 	}
 	return err
 }
 
-// Replace puts a file in the place of another, if may agrees. It fails if somebody has since replaced that one and called Tidy.
-func (f *Folder) Replace(ctx context.Context, file File, may func() error) error {
-	return f.write(ctx, file, may)
-}
-
-func (f *Folder) write(ctx context.Context, file File, mayReplace func() error) error {
+func (f *Folder) write(ctx context.Context, file File) error {
 	name, err := f.locate(file.Name)
 	if err != nil {
 		return err
 	}
-	return f.backend.write(ctx, write{file, f, name, path.Join(f.path, partsFolder, rand.Text()), mayReplace})
+	return f.backend.write(ctx, write{file, f, name, path.Join(f.path, partsFolder, rand.Text())})
 }
 
 // Flush makes the names of some files that have been put outlast a power cut.

@@ -89,7 +89,7 @@ func conforms(t *testing.T, f *Folder, atomic bool) {
 		check(t, errors.Join(f.Put(ctx, file, false), f.Flush(name)))
 		other := Small(name, noise(2, max(size, 1)))
 		want(t, "a different file", f.Put(ctx, other, false), ErrTaken)
-		want(t, "a name taken after the first look", f.write(ctx, other, nil), fs.ErrExist)
+		want(t, "a name taken after the first look", f.write(ctx, other), fs.ErrExist)
 		holds(t, f, name, content)
 	}
 	for _, name := range []string{"9/a%20b", "9/a?b", "9/a ", "9/é", "9/a\nb", `9/..\..\x`, "9/%2e%2e/%2e%2e/x"} {
@@ -102,15 +102,8 @@ func conforms(t *testing.T, f *Folder, atomic bool) {
 	want(t, "a way out", f.Put(ctx, Small("../x", nil), false), ErrName)
 
 	check(t, f.Put(ctx, Small("list", []byte("first")), false))
-	want(t, "a refused replacement", f.Replace(ctx, Small("list", []byte("no")), func() error { return ErrTaken }), ErrTaken)
-	holds(t, f, "list", []byte("first"))
-	if f.Replace(ctx, Small("list", []byte("stale")), func() error {
-		return errors.Join(f.Replace(ctx, Small("list", []byte("newer")), func() error { return nil }), f.Tidy(ctx))
-	}) == nil {
-		t.Error("a paused replacement went through after a newer one")
-	}
-	holds(t, f, "list", []byte("newer"))
 	check(t, errors.Join(f.Tidy(ctx), f.Tidy(ctx)))
+	holds(t, f, "list", []byte("first"))
 
 	for round := 0; atomic && round < 2; round++ {
 		name, errs := "race/"+string(rune('a'+round)), make([]error, 3)

@@ -121,13 +121,8 @@ func (d directory) write(ctx context.Context, w write) error {
 		return err
 	}
 	defer dir.Close()
-	if w.mayReplace == nil { // unlike a rename, a link fails if the name is taken, on NFS too
-		return failure("link", w.name, unix.Linkat(fd(parts), part, fd(dir), path.Base(w.name), 0))
-	}
-	if err := w.mayReplace(); err != nil {
-		return err
-	}
-	return failure("rename to", w.name, unix.Renameat(fd(parts), part, fd(dir), path.Base(w.name)))
+	// Unlike a rename, a link fails if the name is taken, on NFS too.
+	return failure("link", w.name, unix.Linkat(fd(parts), part, fd(dir), path.Base(w.name), 0))
 }
 
 func (d directory) canMove(_ context.Context, folder string, _ []string) bool {

@@ -7,9 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -19,34 +17,6 @@ import (
 	"example.org/tess/internal/data/remote/remotetest"
 	"example.org/tess/internal/platform/bugtest"
 )
-
-func agree() error { return nil }
-
-func TestRealXRootDClusterKeepsNoReplacedFile(t *testing.T) {
-	t.Parallel()
-	cluster := remotetest.XRootDCluster(t)
-	f := folderAt(t, cluster)
-	f.path = "skim"
-	check(t, f.Put(t.Context(), Small("mark", []byte("x")), false))
-	const files = 12
-	var all sync.WaitGroup
-	for i := range files {
-		all.Go(func() {
-			name := "list" + strconv.Itoa(i)
-			want(t, name, errors.Join(f.Put(t.Context(), Small(name, []byte("old")), false), f.Replace(t.Context(), Small(name, []byte("new")), agree)), nil)
-		})
-	}
-	all.Wait()
-	copies, _ := filepath.Glob(filepath.Dir(cluster.GetCa()) + "/data-*/skim/list*")
-	for _, name := range copies {
-		if text, _ := os.ReadFile(name); string(text) != "new" {
-			t.Errorf("%s has %q", name, text)
-		}
-	}
-	if len(copies) != files {
-		t.Errorf("the servers have %d copies of %d files", len(copies), files)
-	}
-}
 
 func TestAMaintenancePageIsNoUploadToS3(t *testing.T) {
 	t.Parallel()
@@ -61,38 +31,6 @@ func TestAMaintenancePageIsNoUploadToS3(t *testing.T) {
 	check(t, os.WriteFile(keys, []byte("writer w"), 0o600))
 	if folderAt(t, &api.Destination{Url: "s3+" + server.URL + "/bucket", Credentials: keys}).Put(t.Context(), Small("0/a", []byte("a")), false) == nil {
 		t.Error("a file that is not there has been put")
-	}
-}
-
-// Each request of a replacement arrives again after it has ended, and after the next.
-func TestALateMoveLeavesTheManifest(t *testing.T) {
-	t.Parallel()
-	var mu sync.Mutex
-	var sent []*http.Request
-	url, _ := davServer(t, func(_ http.ResponseWriter, r *http.Request) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		if r.Method == "MOVE" || r.Method == http.MethodDelete {
-			sent = append(sent, r.Clone(t.Context()))
-		}
-		return false
-	})
-	f := folderAt(t, &api.Destination{Url: url})
-	check(t, f.Put(t.Context(), Small("list", []byte("old")), false))
-	for _, text := range []string{"new", "old", "newest"} {
-		list := Small("list", []byte(text))
-		check(t, errors.Join(f.Replace(t.Context(), list, agree), f.Tidy(t.Context())))
-		mu.Lock()
-		all := sent
-		mu.Unlock()
-		for _, r := range all {
-			late, err := http.NewRequestWithContext(t.Context(), r.Method, "http://"+r.Host+r.RequestURI, nil)
-			check(t, err)
-			late.Header = r.Header
-			resp, err := http.DefaultClient.Do(late)
-			check(t, err)
-			check(t, errors.Join(resp.Body.Close(), f.Check(t.Context(), list.File)))
-		}
 	}
 }
 
@@ -141,7 +79,7 @@ func TestAnUploadToS3ShowsProgressWhileItIsSent(t *testing.T) {
 	for _, size := range []int{partSize, 2 * partSize} {
 		f, link := folderAt(t, &api.Destination{Url: "s3+http://127.0.0.1:1/bucket", Credentials: keys}), new(sipping)
 		f.backend.(s3).client.Transport, f.moved = link, func() { link.moves.Add(1) }
-		_ = f.write(t.Context(), Small("a", make([]byte, size)), nil) // nothing keeps it
+		_ = f.write(t.Context(), Small("a", make([]byte, size))) // nothing keeps it
 		if link.untold.Load() > 0 || link.moves.Load() < int64(size>>20) {
 			t.Errorf("%d MiB of %d were sent in silence", link.untold.Load(), size>>20)
 		}
@@ -202,24 +140,6 @@ func (n noting) RoundTrip(req *http.Request) (*http.Response, error) {
 		*n.sent = append(*n.sent, req)
 	}
 	return n.RoundTripper.RoundTrip(req)
-}
-
-func TestRealXRootDClusterKeepsTheManifestFromALateRequest(t *testing.T) {
-	t.Parallel()
-	f, list := folderAt(t, remotetest.XRootDCluster(t)), Small("list", []byte("new"))
-	f.path = "skim"
-	check(t, f.Put(t.Context(), Small("list", []byte("old")), false))
-	client, sent := f.backend.(*webDAV).client, new([]*http.Request)
-	plain := client.Transport
-	client.Transport = noting{plain, sent}
-	for range 3 { // so that it comes back to a data server
-		check(t, f.Replace(t.Context(), list, agree))
-	}
-	for _, late := range *sent {
-		resp, err := plain.RoundTrip(late.Clone(t.Context()))
-		check(t, err)
-		check(t, errors.Join(resp.Body.Close(), f.Check(t.Context(), list.File)))
-	}
 }
 
 // Bug 4821.

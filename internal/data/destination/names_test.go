@@ -24,7 +24,6 @@ func TestNoServerIsSentANameThatCouldLeaveItsFolder(t *testing.T) {
 			_, _, err := f.Read(ctx, name, 0)
 			want(t, "read "+name, err, ErrName)
 			want(t, "put "+name, f.Put(ctx, file, false), ErrName)
-			want(t, "replace "+name, f.Replace(ctx, file, func() error { return nil }), ErrName)
 			want(t, "tidy "+name, d.In("user/ann/"+name, func() {}).Tidy(ctx), ErrName)
 		}
 	}

@@ -58,31 +58,20 @@ func (s s3) write(ctx context.Context, w write) error {
 	if strings.Contains(w.name, `\`) { // such a name can still be read, since it may be that of an only copy
 		return fmt.Errorf("%q: %w, since some servers take a backslash for a slash", w.name, ErrName)
 	}
-	condition, value := "If-None-Match", "*"
-	if w.mayReplace != nil {
-		found, err := s.call(ctx, request{method: http.MethodHead, url: s.url(w.name)})
-		if err != nil {
-			return err
-		}
-		if err := w.mayReplace(); err != nil {
-			return err
-		}
-		condition, value = "If-Match", found.Header.Get("ETag")
-	}
 	source, err := w.source(ctx)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
 	if w.Size > partSize {
-		return s.writeInParts(ctx, w, source, condition, value)
+		return s.writeInParts(ctx, w, source)
 	}
 	content := make([]byte, w.Size)
 	if _, err := io.ReadFull(source, content); err != nil {
 		return err
 	}
 	put := s.request(http.MethodPut, w.name, nil, content)
-	put.header.Set(condition, value)
+	put.header.Set("If-None-Match", "*")
 	sent, err := s.call(ctx, put.telling(w.in.moved))
 	if sum := md5.Sum(content); err != nil || strings.Trim(sent.Header.Get("ETag"), `"`) == hex.EncodeToString(sum[:]) {
 		return err
@@ -107,7 +96,7 @@ type s3Part struct {
 	ETag       string
 }
 
-func (s s3) writeInParts(ctx context.Context, w write, source io.Reader, condition, value string) (err error) {
+func (s s3) writeInParts(ctx context.Context, w write, source io.Reader) (err error) {
 	var begun struct {
 		XMLName xml.Name `xml:"InitiateMultipartUploadResult"`
 		ID      string   `xml:"UploadId"`
@@ -132,7 +121,7 @@ func (s s3) writeInParts(ctx context.Context, w write, source io.Reader, conditi
 		return err
 	}
 	complete := s.request(http.MethodPost, w.name, url.Values{"uploadId": {begun.ID}}, list)
-	complete.header.Set(condition, value)
+	complete.header.Set("If-None-Match", "*")
 	var done struct {
 		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
 	}
@@ -197,7 +186,7 @@ func (s s3) tidy(ctx context.Context, folder string) error {
 			return err
 		}
 		for _, upload := range page.Upload {
-			if name, ok := strings.CutPrefix(upload.Key, prefix); ok && results.Owns(name) {
+			if name, ok := strings.CutPrefix(upload.Key, prefix); ok && (results.Owns(name) || results.IsManifestName(name)) {
 				if err := s.abort(ctx, folder+"/"+name, upload.ID); err != nil {
 					return err
 				}

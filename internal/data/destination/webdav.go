@@ -70,11 +70,6 @@ func (f *Folder) IsSpread() bool {
 }
 
 func (d *webDAV) write(ctx context.Context, w write) (err error) {
-	if w.mayReplace != nil && d.xrootd.Load() && d.redirects.Load() {
-		if d, err = d.holderOf(ctx, w.name); err != nil {
-			return err
-		}
-	}
 	if err = d.stage(ctx, w); err == nil {
 		err = d.move(ctx, w)
 	}
@@ -82,26 +77,6 @@ func (d *webDAV) write(ctx context.Context, w write) (err error) {
 		cleanUp(ctx, func(ctx context.Context) error { return d.remove(ctx, w.part) })
 	}
 	return err
-}
-
-// holderOf returns the data server of a cluster that has a file. There one rename replaces it, and no deletion is sent that could arrive late.
-// It returns the cluster itself if its data servers may serve only what the manager has signed.
-func (d *webDAV) holderOf(ctx context.Context, name string) (*webDAV, error) {
-	found, err := d.call(ctx, request{method: http.MethodHead, url: d.url(name)})
-	if err != nil {
-		return nil, err
-	}
-	at, base := found.Request.URL, d.base
-	if at.Host == base.Host || at.Scheme != base.Scheme || path.Clean(at.Path) != path.Clean(d.url(name).Path) || at.RawQuery != "" {
-		return d, nil
-	}
-	base.Host = at.Host
-	holder := &webDAV{server: server{d.client, base, func(req *http.Request) error {
-		req.Header["Authorization"] = found.Request.Header["Authorization"] // no more than the redirect has entrusted to it
-		return nil
-	}, func(*http.Response) {}}}
-	holder.xrootd.Store(true)
-	return holder, nil
 }
 
 func (d *webDAV) stage(ctx context.Context, w write) error {
@@ -197,21 +172,15 @@ func (d *webDAV) moveFolder(ctx context.Context, from, to string) error {
 
 func (d *webDAV) move(ctx context.Context, w write) error {
 	move := d.moveRequest(w.part, w.name)
-	if w.mayReplace != nil {
-		if err := d.makeWay(ctx, w); err != nil {
-			return err
-		}
-	}
 	if !d.xrootd.Load() {
 		return d.within(ctx, path.Dir(w.name), move)
 	}
 	d.makeFolder(ctx, path.Dir(w.name)) // XRootD would make one that others cannot read
-	if w.mayReplace == nil {            // and it ignores Overwrite
-		if _, err := d.call(ctx, request{method: http.MethodHead, url: d.url(w.name)}); err == nil {
-			return fs.ErrExist
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	// And it ignores Overwrite.
+	if _, err := d.call(ctx, request{method: http.MethodHead, url: d.url(w.name)}); err == nil {
+		return fs.ErrExist
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if _, err := d.call(ctx, move); err != nil {
 		return err
@@ -222,33 +191,6 @@ func (d *webDAV) move(ctx context.Context, w write) error {
 		}
 		time.Sleep(pause)
 	}
-}
-
-// makeWay sees to it that a move can take the name of a file that is to be replaced.
-//
-// A request may arrive long after it was given up, and a server that is told to overwrite may delete the target before it misses the source.
-// So the old file is moved to the first free one of a row of hidden names, and stays there. If that request is late, it finds the name taken.
-// XRootD would ignore that, but its move is one rename.
-func (d *webDAV) makeWay(ctx context.Context, w write) error {
-	var aside string
-	for n := 1; !d.xrootd.Load(); n++ {
-		aside = path.Join(path.Dir(w.name), fmt.Sprintf(".tess-replaced-%d", n))
-		if _, err := d.call(ctx, request{method: http.MethodHead, url: d.url(aside)}); errors.Is(err, fs.ErrNotExist) {
-			break
-		} else if err != nil {
-			return err
-		}
-	}
-	if err := w.mayReplace(); err != nil {
-		return err
-	}
-	_, err := d.call(ctx, request{method: http.MethodHead, url: d.url(w.part)}) // Tidy may have taken it
-	if err == nil && aside != "" {
-		_, err = d.call(ctx, d.moveRequest(w.name, aside))
-	} else if err == nil && d.redirects.Load() { // a move replaces only a copy on the data server that has the part
-		err = d.remove(ctx, w.name)
-	}
-	return err
 }
 
 func (d *webDAV) remove(ctx context.Context, name string) error {

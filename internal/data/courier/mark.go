@@ -1,0 +1,101 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/internal/data/destination"
+	"example.org/tess/internal/results"
+)
+
+// checkMark keeps a task out of another's folder. The mark is made once, so it also shows that this store sees the same storage as the others.
+func (t *trip) checkMark(ctx context.Context) (err error) {
+	mark := destination.Small(results.MarkName, []byte(t.order.GetOwner()))
+	if err = t.folder.Check(ctx, mark.File); errors.Is(err, fs.ErrNotExist) && t.order.GetClaim() {
+		if err = t.checkFree(ctx); err == nil {
+			err = t.folder.Put(ctx, mark, false)
+		}
+	}
+	if err == nil && t.order.GetClaim() {
+		err = t.folder.Flush(mark.Name)
+	}
+	switch {
+	case errors.Is(err, destination.ErrTaken) && t.isAnothers(ctx):
+		return fmt.Errorf("the folder is not this task's: %w", err)
+	case errors.Is(err, destination.ErrTaken):
+		return fmt.Errorf("something else is given for the folder's %s, such as a login page", mark.Name)
+	case errors.Is(err, fs.ErrNotExist) && !t.order.GetClaim():
+		return fmt.Errorf("the folder's %s is not seen from here, as if it had been removed, its disk were not mounted or its server were away", mark.Name)
+	}
+	return err
+}
+
+// checkFree refuses to begin a folder under an empty mount point or within a task's folder, or one with files that would pass for the task's.
+func (t *trip) checkFree(ctx context.Context) error {
+	if top := t.order.GetDestination().GetUrl(); t.order.GetTopMarked() && path.IsAbs(top) {
+		if err := t.checkTop(t.order.GetDestination()); err != nil {
+			return err
+		} else if err := t.checkMounts(top); err != nil {
+			return err
+		}
+	}
+	if err := t.checkAbove(ctx); err != nil {
+		return err
+	}
+	found, err := t.folder.Find(ctx, isShown)
+	if found == "" {
+		return err
+	}
+	mark, _, err := t.folder.Read(ctx, results.MarkName, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the folder already holds %q, which is never overwritten and %w", found, errForeign)
+	} else if err != nil {
+		return err
+	}
+	return mark.Close() // it has been claimed meanwhile
+}
+
+// checkAbove looks for a task's mark in each folder above this one. An XRootD cluster takes seconds to miss a file, so it asks for all at once.
+func (t *trip) checkAbove(ctx context.Context) error {
+	d, err := t.destination(t.order.GetDestination())
+	if err != nil {
+		return err
+	}
+	var looks errgroup.Group
+	for above := path.Dir(t.order.GetFolder()); above != "."; above = path.Dir(above) {
+		looks.Go(func() error {
+			switch mark, err := readMark(ctx, d.In(above, t.moved)); {
+			case results.IsMark(mark):
+				return fmt.Errorf("the folder lies within /%s, which holds a task already: %w", above, errNested)
+			case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission): // where the stores may not read, they have not delivered
+				return nil
+			default:
+				return err
+			}
+		})
+	}
+	return looks.Wait()
+}
+
+var errNested = errors.New("choose a folder beside that one")
+
+func readMark(ctx context.Context, f *destination.Folder) (string, error) {
+	text, err := readFrom(ctx, f, results.MarkName, func(r io.Reader) ([]byte, error) { return io.ReadAll(io.LimitReader(r, 1<<10)) })
+	return string(text), err
+}
+
+// isShown reports whether an entry of a task's folder is a job's folder or the manifest.
+func isShown(entry string) bool { return results.Owns(entry) && !strings.HasPrefix(entry, ".") }
+
+// isAnothers reports whether the folder has some task's mark, or is no folder.
+func (t *trip) isAnothers(ctx context.Context) bool {
+	mark, err := readMark(ctx, t.folder)
+	return errors.Is(err, destination.ErrTaken) || err == nil && results.IsMark(mark) && mark != t.order.GetOwner()
+}
