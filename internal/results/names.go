@@ -9,4 +9,6 @@ import (
 func NumberedManifest(committed int) string { return fmt.Sprintf("manifest-%d.json", committed) }
 
 // IsManifestName is true of ManifestName and of every NumberedManifest.
-var IsManifestName = regexp.MustCompile(`^manifest(-\d+)?\.json$`).MatchString
+func IsManifestName(name string) bool { return manifestName.MatchString(name) }
+
+var manifestName = regexp.MustCompile(`^manifest(-\d+)?\.json$`)

@@ -143,17 +143,6 @@ func TestARacerThatWouldGoUnsavedEndsWithItsRival(t *testing.T) {
 	}
 }
 
-// expectNoRace keeps p idle for longer than a race takes to begin, and then has it leave.
-func (s straggler) expectNoRace(p *pilot) {
-	s.t.Helper()
-	for end := time.Now().Add(8 * raceLease); time.Now().Before(end); {
-		if got := p.sync(nil).Bindings; len(got) > 0 {
-			s.t.Fatalf("%v was bound", got[0].Id)
-		}
-	}
-	p.sync(&api.SyncRequest{Leaving: true})
-}
-
 func TestARacerThatHasWorkedSavesWhenItsRivalHasGone(t *testing.T) {
 	s := straggleIn(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3)
 	fast, b := s.race()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -129,19 +130,6 @@ func TestAListingThatS3CutsShortShowsNoFolderEmpty(t *testing.T) {
 	}
 }
 
-// noting keeps each request that could take a name away.
-type noting struct {
-	http.RoundTripper
-	sent *[]*http.Request
-}
-
-func (n noting) RoundTrip(req *http.Request) (*http.Response, error) {
-	if req.Method == "MOVE" || req.Method == http.MethodDelete {
-		*n.sent = append(*n.sent, req)
-	}
-	return n.RoundTripper.RoundTrip(req)
-}
-
 // Bug 4821.
 func TestPartsAreTidiedOnAServerThatDeletesOnlyEmptyFolders(t *testing.T) {
 	t.Parallel()
@@ -161,4 +149,35 @@ func TestPartsAreTidiedOnAServerThatDeletesOnlyEmptyFolders(t *testing.T) {
 	check(t, f.Tidy(t.Context()))
 	_, err := os.Stat(parts)
 	want(t, "the parts' folder", err, os.ErrNotExist)
+}
+
+// Each request that writes a manifest arrives again after it has ended, and after the next.
+func TestALateMoveLeavesTheManifest(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var sent []*http.Request
+	url, _ := davServer(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.Method == "MOVE" || r.Method == http.MethodDelete {
+			sent = append(sent, r.Clone(t.Context()))
+		}
+		return false
+	})
+	f := folderAt(t, &api.Destination{Url: url})
+	for _, text := range []string{"manifest-1.json", "manifest-2.json", "manifest.json"} {
+		list := Small(text, []byte(text))
+		check(t, errors.Join(f.Put(t.Context(), list, true), f.Tidy(t.Context())))
+		mu.Lock()
+		all := sent
+		mu.Unlock()
+		for _, r := range all {
+			late, err := http.NewRequestWithContext(t.Context(), r.Method, "http://"+r.Host+r.RequestURI, nil)
+			check(t, err)
+			late.Header = r.Header
+			resp, err := http.DefaultClient.Do(late)
+			check(t, err)
+			check(t, errors.Join(resp.Body.Close(), f.Check(t.Context(), list.File)))
+		}
+	}
 }
