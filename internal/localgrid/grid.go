@@ -189,3 +189,9 @@ func ReadProcesses(dir string) (processes []Process, err error) {
 	}
 	return processes, err
 }
+
+// Lists reports whether a server's folder is one that a local grid has made for it.
+func Lists(dir string) bool {
+	processes, _ := ReadProcesses(filepath.Dir(filepath.Dir(dir))) // any other has no such list
+	return slices.ContainsFunc(processes, func(p Process) bool { return p.Dir == dir })
+}

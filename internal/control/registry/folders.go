@@ -6,49 +6,34 @@ import (
 	"fmt"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/folder"
 )
 
-// A store whose disk is not mounted yet finds an empty folder, and what it stores there is hidden once the disk comes. One whose dead disk
-// has been taken away looks the same, and should work. So one such store is let in: to lose its folder is to lose one disk. A second waits.
-// The first keeps that place even after its disk has come, since its hidden folder now has an identity, with which it starts unasked.
+// A store exists only once it has been made on purpose.
+//
+// A store whose disk is not mounted finds an empty folder, or an old one, and what it kept there would be hidden by the mount.
+// No look at the folder tells that from a new disk, so somebody has to say. There are two ways: a token that no store has
+// joined with, and `tess store init`. Each is spent by the join that it allows, so a command that is repeated at boot has neither.
+// Without one, a store is let in only with its identity, and not from under the mount on which it last ran.
 
-var errUnmounted = errors.New("is not mounted")
+var errNotMade = errors.New("is not the folder in which this store last ran")
 
-// admitFolder notes where a store has its folder. A new token is the operator's word that the folder is the right one.
+// admitFolder notes where a store has its folder. Call it before the token is noted as used.
 func (s *State) admitFolder(claims *api.Claims, now *api.ServerFolder) error {
 	name := claims.GetName()
-	if s.NodeTokens[name] != claims.GetId() {
-		s.forgetFolder(name)
-	}
 	was := s.Folders[name]
-	lost := (now.GetEmpty() || was.GetEmpty()) && lostMount(was, now)
-	switch {
-	case now == nil:
-	case !lost:
-		if s.Folders == nil {
-			s.Folders = map[string]*api.ServerFolder{}
+	if id, joined := s.NodeTokens[name]; joined && id == claims.GetId() && !now.GetMade() {
+		const remedy = "Mount its disk. If that is gone for good, and this folder is to take its place, run: tess store init"
+		if now.GetBlank() != "" && now.GetBlank() != was.GetBlank() { // the same one asks again if the answer was lost
+			return fmt.Errorf("%s %w, since it is empty. %s %[1]s", now.GetPath(), errNotMade, remedy)
 		}
-		s.Folders[name] = &api.ServerFolder{Path: now.GetPath(), Mount: now.GetMount()}
-	case s.Unmounted != "" && s.Unmounted != name:
-		return fmt.Errorf("%q, which had the folder of %s, %w, and %s has started without its disk too: mount it or a new disk there, "+
-			"or if there is to be none, start %[2]s with a new token", was.GetMount(), name, errUnmounted, s.Unmounted)
-	default:
-		s.Unmounted, was.Empty = name, true
+		if !was.GetEmpty() && bytes.Equal(was.GetPath(), now.GetPath()) && folder.Uncovered(string(was.GetMount()), string(now.GetMount())) {
+			return fmt.Errorf("%s %w, since nothing is mounted at %s. %s %[1]s", now.GetPath(), errNotMade, was.GetMount(), remedy)
+		}
 	}
+	if s.Folders == nil {
+		s.Folders = map[string]*api.ServerFolder{}
+	}
+	s.Folders[name] = &api.ServerFolder{Path: now.GetPath(), Mount: now.GetMount(), Blank: now.GetBlank()}
 	return nil
-}
-
-func lostMount(was, now *api.ServerFolder) bool {
-	return bytes.Equal(was.GetPath(), now.GetPath()) && len(now.GetMount()) < len(was.GetMount()) && bytes.HasPrefix(was.GetMount(), now.GetMount())
-}
-
-// mayLackDisk reports whether a store that joins again may be under a mount point. An older copy of its folder may lie there.
-func (s *State) mayLackDisk(name string, now *api.ServerFolder) bool {
-	return now.GetEmpty() || now.GetBlankDisk() || lostMount(s.Folders[name], now)
-}
-
-func (s *State) forgetFolder(name string) {
-	if delete(s.Folders, name); s.Unmounted == name {
-		s.Unmounted = ""
-	}
 }

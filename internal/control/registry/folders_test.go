@@ -7,44 +7,33 @@ import (
 	"example.org/tess/api"
 )
 
-func TestOnlyOneStoreIsLetInWithoutItsDisk(t *testing.T) {
+func TestAStoreIsLetInOnlyWhereItWasMade(t *testing.T) {
 	s, err := NewState(&api.Layout{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for i, c := range []struct {
-		store, token, path, mount string
-		empty, waits              bool
+	for _, c := range []struct {
+		what, token, path, mount, blank string
+		made, refused                   bool
 	}{
-		{"a", "1", "/data/s", "/data", true, false}, {"b", "2", "/data/s", "/data", true, false}, {"c", "3", "/data/s", "/data", true, false},
-		{"a", "1", "/data/s", "/", true, false},
-		{"a", "1", "/data/s", "/", false, false},
-		{"b", "2", "/data/s", "/", true, true},
-		{"a", "1", "/data/s", "/data", false, false},
-		{"b", "2", "/data/s", "/", true, true},      // a could start in its hidden folder again
-		{"b", "2", "/data/s", "/data", true, false}, // a new disk
-		{"c", "3", "/data/s", "/", false, false},    // its files have been moved off the disk
-		{"c", "3", "/data/s", "/", true, false},
-		{"c", "3", "/data/s", "/data/s", true, false},
-		{"c", "3", "/srv/s", "/", true, false},
-		{"b", "4", "/data/s", "/", true, false},
+		{what: "a new token", token: "1", path: "/data/s", mount: "/data", blank: "a"},
+		{what: "the same start, whose answer was lost", token: "1", path: "/data/s", mount: "/data", blank: "a"},
+		{what: "another start in an empty folder", token: "1", path: "/data/s", mount: "/data", blank: "b", refused: true},
+		{what: "its own folder", token: "1", path: "/data/s", mount: "/data"},
+		{what: "an empty folder under the mount", token: "1", path: "/data/s", mount: "/", blank: "c", refused: true},
+		{what: "an old folder under the mount", token: "1", path: "/data/s", mount: "/", refused: true},
+		{what: "an empty folder elsewhere", token: "1", path: "/srv/s", mount: "/", blank: "d", refused: true},
+		{what: "a new disk, marked", token: "1", path: "/data/s", mount: "/data", blank: "e", made: true},
+		{what: "its files, moved to a further disk", token: "1", path: "/data/s", mount: "/data/s"},
+		{what: "the folder that they were copied from", token: "1", path: "/data/s", mount: "/data", refused: true},
+		{what: "its files, moved off the disks and marked", token: "1", path: "/data/s", mount: "/", made: true},
+		{what: "the next start there", token: "1", path: "/data/s", mount: "/"},
+		{what: "a second token", token: "2", path: "/data/s", mount: "/", blank: "f"},
 	} {
-		err := s.Admit(&api.Claims{Role: api.Role_ROLE_STORE, Name: c.store, Id: c.token},
-			&api.JoinRequest{Role: api.Role_ROLE_STORE, Address: c.store + ":1", Folder: &api.ServerFolder{Path: []byte(c.path), Mount: []byte(c.mount), Empty: c.empty}})
-		if (err != nil) != c.waits || c.waits && !errors.Is(err, errUnmounted) {
-			t.Fatalf("join %d, %+v: %v", i, c, err)
-		}
-	}
-}
-
-func TestAStoreInAnOldFolderUnderItsMountIsDoubted(t *testing.T) {
-	on := func(mount string) *api.ServerFolder {
-		return &api.ServerFolder{Path: []byte("/data/s"), Mount: []byte(mount)}
-	}
-	s := &State{Folders: map[string]*api.ServerFolder{"a": on("/data")}}
-	for mount, want := range map[string]bool{"/": true, "/data": false, "/data/s": false} {
-		if s.mayLackDisk("a", on(mount)) != want {
-			t.Errorf("on %s, want %t", mount, want)
+		found := &api.ServerFolder{Path: []byte(c.path), Mount: []byte(c.mount), Blank: c.blank, Made: c.made}
+		err := s.Admit(&api.Claims{Role: api.Role_ROLE_STORE, Name: "s", Id: c.token}, &api.JoinRequest{Role: api.Role_ROLE_STORE, Address: "s:1", Folder: found})
+		if (err != nil) != c.refused || c.refused && !errors.Is(err, errNotMade) {
+			t.Fatalf("%s: %v", c.what, err)
 		}
 	}
 }

@@ -43,8 +43,7 @@ type State struct {
 	Reprieve          *Reprieve                    `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
 	Rollout           *api.Rollout                 `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	BackedUpMs        int64                        `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`                                                // when an admin last saved a backup
-	Folders           map[string]*api.ServerFolder `protobuf:"bytes,20,rep,name=folders,proto3" json:"folders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of each store. One that is empty has lost that mount, and the store goes on without it.
-	Unmounted         string                       `protobuf:"bytes,21,opt,name=unmounted,proto3" json:"unmounted,omitempty"`                                                                       // the one store that has been let in with an empty folder in place of its mount
+	Folders           map[string]*api.ServerFolder `protobuf:"bytes,20,rep,name=folders,proto3" json:"folders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // where each store last ran
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -196,13 +195,6 @@ func (x *State) GetFolders() map[string]*api.ServerFolder {
 		return x.Folders
 	}
 	return nil
-}
-
-func (x *State) GetUnmounted() string {
-	if x != nil {
-		return x.Unmounted
-	}
-	return ""
 }
 
 // A Reprieve names the few tokens that outlive their key, when a restored backup's keys turn out to have been retired.
@@ -432,7 +424,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xb7\b\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\x9f\b\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -456,8 +448,7 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\arollout\x18\x0e \x01(\v2\x10.tess.v1.RolloutR\arollout\x12 \n" +
 	"\fbacked_up_ms\x18\x0f \x01(\x03R\n" +
 	"backedUpMs\x12>\n" +
-	"\afolders\x18\x14 \x03(\v2$.tess.registry.v1.State.FoldersEntryR\afolders\x12\x1c\n" +
-	"\tunmounted\x18\x15 \x01(\tR\tunmounted\x1a:\n" +
+	"\afolders\x18\x14 \x03(\v2$.tess.registry.v1.State.FoldersEntryR\afolders\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
@@ -469,7 +460,7 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aQ\n" +
 	"\fFoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.ServerFolderR\x05value:\x028\x01J\x04\b\a\x10\b\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.ServerFolderR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\x15\x10\x16\"\xb1\x01\n" +
 	"\bReprieve\x12A\n" +
 	"\amasters\x18\x01 \x03(\v2'.tess.registry.v1.Reprieve.MastersEntryR\amasters\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x12\x0e\n" +

@@ -132,17 +132,14 @@ func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, e
 				return err
 			}
 		}
-		if known := next.Directory.Node(caller.GetName()); known != nil && next.mayLackDisk(known.Name, req.GetFolder()) {
-			known.EmptiedMs = s.log.Now().UnixMilli()
-		}
 		if err := next.Admit(caller, req); err != nil {
 			return err
 		}
 		next.recall(req.Denials, members)
 		return s.replaceRetiredKeys(next)
 	})
-	if errors.Is(err, errUnmounted) { // so the store waits
-		return nil, unavailable(errors.Unwrap(err))
+	if errors.Is(err, errNotMade) { // which ends a store that is already serving too
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.Unwrap(err))
 	} else if err != nil {
 		return nil, err
 	}

@@ -229,7 +229,7 @@ func (s *State) remove(name string) {
 	s.revoke(s.NodeTokens[name])
 	delete(s.NodeTokens, name)
 	delete(s.Vocabularies, name)
-	s.forgetFolder(name)
+	delete(s.Folders, name)
 	s.Removed = with(s.Removed, name)
 }
 

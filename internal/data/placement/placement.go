@@ -8,7 +8,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -118,21 +117,6 @@ func Seconds(d *api.Directory, holder *api.Node, object string) []*api.Node {
 		return apart
 	}
 	return partners
-}
-
-// doubtedFor is how long after it has come back empty a store may yet turn out to have its disk mounted over its new folder.
-const doubtedFor = 24 * time.Hour
-
-// Steadier reorders the Seconds of a store that has just come back empty, so that the first is not another such, if one that is as well placed is not.
-func Steadier(seconds []*api.Node, holder *api.Node, now time.Time) []*api.Node {
-	doubted := func(n *api.Node) bool { return now.Sub(time.UnixMilli(n.GetEmptiedMs())) < doubtedFor }
-	i := slices.IndexFunc(seconds, func(n *api.Node) bool {
-		return !doubted(n) && !n.GetDraining() && n.GetRegion() == seconds[0].GetRegion() && (site(n) == site(holder)) == (site(seconds[0]) == site(holder))
-	})
-	if i <= 0 || !doubted(holder) {
-		return seconds
-	}
-	return slices.Concat(seconds[i:i+1], seconds[:i], seconds[i+1:])
 }
 
 // AtCentre returns the stores for what must outlive its region, or be in reach of all: the central ones, or all if they are too few.

@@ -57,8 +57,7 @@ func (s *server) partners(key string) []*api.Node {
 
 // seconds returns the stores that may take the second copy of an upload, best first.
 func (s *server) seconds(key string) []*api.Node {
-	d := s.Directory()
-	seconds := placement.Steadier(placement.Seconds(d, s.self(), key), d.Node(s.Name), time.Now())
+	seconds := placement.Seconds(s.Directory(), s.self(), key)
 	return s.peers.Prefer(s.racer.Paces.Prefer(seconds, outlier.Slow, placement.StandsIn(s.self())), s.patience())
 }
 

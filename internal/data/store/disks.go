@@ -30,7 +30,7 @@ func (s *server) open(ctx context.Context) (err error) {
 	for _, d := range s.cfg.Disks {
 		further = append(further, packs.Config{Dir: filepath.Join(d.Dir, objectsFolder), Capacity: d.Size, Log: s.Log, Sync: s.cfg.Sync})
 	}
-	s.disk, err = packs.OpenSet(s.own, further, (&roster{Node: s.Node}).claim, max(s.Directory().Lease(), hungAfter*s.patience()))
+	s.disk, err = packs.OpenSet(s.own, further, (&roster{Node: s.Node, makes: s.cfg.MakeDisks}).claim, max(s.Directory().Lease(), hungAfter*s.patience()))
 	return err
 }
 

@@ -30,7 +30,7 @@ type rack struct {
 
 func newRack(t *testing.T) *rack {
 	r, specs := new(rack), []disks.Spec{{Dir: waittest.QuietDir(t)}, {Dir: waittest.QuietDir(t)}, {Dir: waittest.QuietDir(t)}}
-	r.grid = newGrid(t, Config{Sync: func(f *os.File) error {
+	r.grid = newGrid(t, Config{MakeDisks: true, Sync: func(f *os.File) error {
 		if !strings.HasPrefix(f.Name(), specs[0].Dir) {
 			return nil
 		}
@@ -137,7 +137,7 @@ func TestADiskOfAnotherGridOrOneGivenTwiceIsRefused(t *testing.T) {
 	r.many.stop()
 	for name, specs := range map[string][]disks.Spec{"foreign": r.many.disks, "twice": {fresh, fresh}} {
 		n := g.Join(&api.Node{Name: name, Role: api.Role_ROLE_STORE}, "")
-		if err := Run(t.Context(), n, Config{Disks: specs}); !errors.Is(err, packs.ErrWrongDisk) {
+		if err := Run(t.Context(), n, Config{Disks: specs, MakeDisks: true}); !errors.Is(err, packs.ErrWrongDisk) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

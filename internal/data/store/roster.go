@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -21,42 +20,35 @@ import (
 	"example.org/tess/internal/platform/pebbleio"
 )
 
-const (
-	// diskIDFile, on a further disk, tells it from every other.
-	diskIDFile = "disk"
-	// rosterFolder, in the store's own folder, has a place for each further disk that it has used.
-	rosterFolder = "disks-v1"
-)
+// rosterFolder, in the store's own folder, has a place for each further disk that it has used.
+const rosterFolder = "disks-v1"
 
-// A place is the disk that a path last led to, and where that was mounted.
+// A place is where the disk that a path last led to was mounted.
 type place struct {
-	ID    string `json:"id"`
 	Mount string `json:"mount"`
 }
 
-// A roster tells a further disk that has been replaced, which the store fills again, from one that is not mounted.
-// What it wrote in the stead of that one would fill the system's disk, and be hidden by the mount.
+// A roster holds further disks to the rule that the leader holds a store's own folder to (registry/folders.go).
+// A folder is used if `tess store init` has marked it, or if it has objects and is not from under the mount that it was last on.
 type roster struct {
 	*node.Node
-	mounts sync.Map // by path, the folder.Mount that this process last claimed it on
+	makes   bool     // as Config.MakeDisks
+	claimed sync.Map // the paths that this process has used
 }
 
 // claim locks a further disk. Another grid's objects have the same names as this one's, whose tombstones would delete them.
 func (r *roster) claim(dir string) (io.Closer, error) {
 	mount, err := folder.MountOf(dir)
 	if err == nil {
-		err = r.absence(dir, mount)
+		err = r.admit(dir, mount.Point)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(dir, objectsFolder)); errors.Is(err, fs.ErrNotExist) {
-		r.NoteBlankDisk()
-	}
 	lock, err := dirlock.Dir(dir)
 	if err == nil {
 		if err = r.MarkAsOwn(dir); err == nil {
-			err = r.note(dir, mount)
+			err = r.note(dir, place{mount.Point})
 		}
 		if err != nil {
 			err = errors.Join(err, lock.Close())
@@ -68,46 +60,39 @@ func (r *roster) claim(dir string) (io.Closer, error) {
 	return lock, err
 }
 
-// absence says why what is at a path is no disk of this store, if so.
-func (r *roster) absence(dir string, mount folder.Mount) error {
-	if was := r.place(dir); was.Mount != "" && was.ID != diskID(dir) {
-		if now, err := folder.MountOf(was.Mount); err != nil {
-			return err
-		} else if now.Point != was.Mount {
-			return fmt.Errorf("nothing is mounted at %s: mount its disk or a new one there, or delete %s if there is to be none", was.Mount, r.path(dir))
-		}
+// admit says why what is at a path is no disk of this store, if so.
+func (r *roster) admit(dir, mount string) error {
+	const remedy = "mount its disk, or if this is a new one, run `tess store init %s`"
+	if folder.Marked(dir) {
+		return nil
 	}
-	if err := folder.CheckMounted(dir); err != nil {
+	if was := r.place(dir); folder.Uncovered(was.Mount, mount) {
+		return fmt.Errorf("nothing is mounted at %s: "+remedy, was.Mount, dir)
+	}
+	_, err := os.Stat(filepath.Join(dir, objectsFolder))
+	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// A folder that is made now would be in the way of one that somebody is moving.
-	if before, _ := r.mounts.Load(dir); before == mount {
-		if _, err := os.Stat(filepath.Join(dir, objectsFolder)); errors.Is(err, fs.ErrNotExist) {
-			return errors.New("its objects have been taken away: put them back, or start the store again")
-		}
+	if _, used := r.claimed.Load(dir); used || !r.makes {
+		return fmt.Errorf("it is empty: "+remedy, dir)
 	}
 	return nil
 }
 
-// note does without its files on a disk that is full, whose objects must still be served.
-func (r *roster) note(dir string, mount folder.Mount) (err error) {
-	now := place{diskID(dir), mount.Point}
-	if now.ID == "" {
-		now.ID = rand.Text()
-		err = durable.WriteFile(filepath.Join(dir, diskIDFile), []byte(now.ID), 0o600)
-	}
-	if path := r.Folder.Via(r.path(dir)); err == nil && now != r.place(dir) {
+// note does without its file in a folder that is full, since the disk's objects must still be served.
+func (r *roster) note(dir string, now place) error {
+	if path := r.Folder.Via(r.path(dir)); now != r.place(dir) {
 		text, _ := json.Marshal(now) // cannot fail
-		err = r.Folder.Plain(cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, text, 0o600)))
-	}
-	if err != nil && !pebbleio.Shortage(err) {
-		return err
+		err := r.Folder.Plain(cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, text, 0o600)))
+		if err != nil && !pebbleio.Shortage(err) {
+			return err
+		}
 	}
 	if err := durable.MkdirAll(filepath.Join(dir, objectsFolder), 0o700); err != nil {
 		return err
 	}
-	r.mounts.Store(dir, mount)
-	return nil
+	r.claimed.Store(dir, true)
+	return folder.Unmark(dir)
 }
 
 func (r *roster) path(dir string) string {
@@ -119,9 +104,4 @@ func (r *roster) place(dir string) (p place) {
 	text, _ := os.ReadFile(r.Folder.Via(r.path(dir)))
 	_ = json.Unmarshal(text, &p)
 	return p
-}
-
-func diskID(dir string) string {
-	id, _ := os.ReadFile(filepath.Join(dir, diskIDFile)) // one that cannot be read is written again
-	return string(id)
 }

@@ -1,16 +1,14 @@
 package store
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/waittest"
@@ -43,75 +41,81 @@ func TestADiskThatComesAndGoesKeepsEveryObject(t *testing.T) {
 	r.mustRead(r.all)
 }
 
+// The store's note is made to say that the disk's path was a mount point. So what is there now, empty or old, is from under it.
 func TestNothingIsWrittenWhereADiskIsNotMounted(t *testing.T) {
 	t.Parallel()
 	r := newRack(t)
 	dir, disk := r.many.disks[0].Dir, filepath.Join(waittest.QuietDir(t), "disk")
 	r.many.stop()
-	mounted, err := json.Marshal(place{diskID(dir), dir})
-	check(t, errors.Join(err, os.WriteFile((&roster{Node: r.many.Node}).path(dir), mounted, 0o600), os.Rename(dir, disk), os.Mkdir(dir, 0o700)))
+	note := (&roster{Node: r.many.Node}).path(dir)
+	mounted, err := json.Marshal(place{dir})
+	check(t, errors.Join(err, os.WriteFile(note, mounted, 0o600), os.Rename(dir, disk), os.Mkdir(dir, 0o700)))
 	r.start(r.many)
 	r.awaitProblem(true)
 	r.all = append(r.all, r.putMany(3, 20)...)
 	check(t, os.Remove(dir)) // so it is empty
 	check(t, os.Rename(disk, dir))
+	r.many.stop()
+	before := r.syncs.Load()
+	r.start(r.many)
+	r.awaitProblem(true)
+	if r.all = append(r.all, r.putMany(4, 20)...); r.syncs.Load() > before {
+		t.Error("it has written to an old folder")
+	}
+	check(t, os.Remove(note))
 	r.awaitProblem(false)
 	r.other.stop()
 	r.mustRead(r.all)
 }
 
-func TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t, patient(Config{}), "s0", "s1", "s2")
-	g.mustRead(putWhileTwoFoldersAreLate(t, g))
-}
-
-func TestOutputsOutliveAllStoresFoldersComingLate(t *testing.T) {
+// Every store is started as at boot, with its usual command, and finds an empty folder. One has indeed been given a new disk.
+func TestNoStoreIsMadeByStartingItInAnEmptyFolder(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t, patient(Config{}), "s0", "s1")
-	n := len(g.holders(putWhileTwoFoldersAreLate(t, g)[0]))
-	bugtest.Shows(t, n == 0, "4061: both copies are hidden under mounts that no fstab lists, and that the matchmakers have never seen", n)
-}
-
-func putWhileTwoFoldersAreLate(t *testing.T, g *grid) []*api.Stored {
-	late, aside := g.stores[:2], waittest.QuietDir(t)
-	for _, s := range late {
+	all, aside := g.putMany(1, 30), waittest.QuietDir(t)
+	boot := func(s *testStore) error {
+		n, err := node.Start(t.Context(), api.Role_ROLE_STORE, node.Options{Dir: s.Dir, Join: g.Invitation(&api.Node{Name: s.Name, Role: api.Role_ROLE_STORE}), Listen: s.Address})
+		if err == nil {
+			n.Close()
+		}
+		return err
+	}
+	for _, s := range g.stores {
 		s.stop()
 		check(t, os.Rename(s.Dir, filepath.Join(aside, s.Name)))
+		for range 2 {
+			if err := boot(s); err == nil || !strings.Contains(err.Error(), "tess store init "+s.Dir) {
+				t.Fatalf("%s in an empty folder: %v", s.Name, err)
+			}
+		}
+	}
+	mounted, replaced := g.stores[0], g.stores[1]
+	check(t, errors.Join(os.RemoveAll(mounted.Dir), os.Rename(filepath.Join(aside, mounted.Name), mounted.Dir), folder.Mark(replaced.Dir)))
+	for _, s := range g.stores {
+		check(t, boot(s))
 		g.start(s)
 	}
-	g.Settle(late[0].Node, late[1].Node)
-	all := g.putMany(1, 30)
-	for _, s := range late {
-		s.stop()
-		check(t, errors.Join(os.Rename(s.Dir, filepath.Join(aside, s.Name+".hidden")), os.Rename(filepath.Join(aside, s.Name), s.Dir)))
+	g.awaitSites(2, all)
+	if folder.Marked(replaced.Dir) {
+		t.Error("the mark is not spent")
 	}
-	for _, s := range late {
-		g.start(s)
-	}
-	return all
 }
 
-func TestAStoreThatFindsADiskEmptyCountsAsEmptied(t *testing.T) {
+func TestAnEmptyDiskIsUsedOnlyOnceItIsMarked(t *testing.T) {
 	t.Parallel()
 	r := newRack(t)
-	emptied := func() int64 { return r.Directory().Node(r.many.Name).GetEmptiedMs() }
+	dir := r.many.disks[0].Dir
 	r.many.stop()
-	before := emptied()
-	check(t, os.Rename(r.many.disks[0].Dir, filepath.Join(waittest.QuietDir(t), "disk")))
+	check(t, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)))
+	r.cfg.MakeDisks = false
 	r.start(r.many)
-	waittest.Until(t, "the directory says so", func() bool { return emptied() > before })
-}
-
-func TestNoStoreWritesUnderAMountPointThatItHasNeverSeenMounted(t *testing.T) {
-	point, table := t.TempDir(), filepath.Join(t.TempDir(), "fstab")
-	t.Setenv("LIBMOUNT_FSTAB", table)
-	check(t, os.WriteFile(table, []byte("LABEL=tess "+point+" xfs nofail"), 0o600))
-	ended, end := context.WithCancel(t.Context())
-	end()
-	_, _ = node.Start(ended, api.Role_ROLE_STORE, node.Options{Dir: point + "/own", Log: slog.New(slog.DiscardHandler)})
-	if _, err := (&roster{Node: newGrid(t, Config{}, "s0").stores[0].Node}).claim(point + "/disk"); !errors.Is(err, folder.ErrUnmounted) {
-		t.Errorf("a further disk: %v", err)
+	r.awaitProblem(true)
+	r.all = append(r.all, r.putMany(3, 20)...)
+	check(t, os.Remove(dir)) // so it is empty
+	check(t, folder.Mark(dir))
+	r.awaitProblem(false)
+	r.awaitSites(2, r.all)
+	if folder.Marked(dir) {
+		t.Error("the mark is not spent")
 	}
-	check(t, os.Remove(point)) // so it is empty
 }

@@ -48,6 +48,7 @@ const DefaultScrubRate = 50 << 20
 type Config struct {
 	Capacity      int64                // bytes of objects; 0 leaves the disk as the only limit
 	Disks         []disks.Spec         // if set, new objects go there and not into the store's folder
+	MakeDisks     bool                 // those that are empty at this start need no `tess store init`
 	ScrubRate     int64                // bytes a second; 0 is DefaultScrubRate
 	Sync          func(*os.File) error // as in packs.Config
 	LeastPatience time.Duration        // as in storeclient.Client

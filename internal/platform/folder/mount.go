@@ -45,3 +45,6 @@ func contains(folder, path string) bool {
 	below, err := filepath.Rel(folder, path)
 	return err == nil && filepath.IsLocal(below)
 }
+
+// Uncovered reports whether a path that was on one mount point has come to be on the file system under it.
+func Uncovered(was, now string) bool { return was != now && contains(now, was) }

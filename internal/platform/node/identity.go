@@ -125,11 +125,9 @@ func (n *Node) establish(ctx context.Context, o Options) error {
 		return err
 	}
 	if n.Role == api.Role_ROLE_STORE {
-		mount, err := folder.MountOf(n.Dir)
-		if err != nil {
+		if err := n.findFolder(identity == nil && !o.MayBeEmpty); err != nil {
 			return err
 		}
-		n.found = &api.ServerFolder{Path: []byte(filepath.Clean(n.Dir)), Mount: []byte(mount.Point)}
 	}
 	n.witness = &witness{next: n.Dialer.Matchmakers(n.MatchmakerAddresses), seen: n.loadHistory()}
 	n.Control = dial.WithToken(n.witness, n.controlToken)

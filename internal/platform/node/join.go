@@ -27,9 +27,6 @@ func (n *Node) askForKeys(ctx context.Context) {
 	}
 }
 
-// NoteBlankDisk is for a store that finds a further disk empty, before it calls Serve. That may be a mount point whose disk is late.
-func (n *Node) NoteBlankDisk() { n.blankDisk.Store(true) }
-
 // requestGrant joins. A fallback does not put out another server of this name.
 func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	private, public, err := auth.NewKey()
@@ -39,9 +36,7 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	req := &api.JoinRequest{Role: n.Role, Address: n.Address, Host: n.alias, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary, Fallback: fallback}
-	if req.Folder = proto.CloneOf(n.found); req.Folder != nil {
-		req.Folder.Empty, req.Folder.BlankDisk = n.current.Load() == nil, n.blankDisk.Load()
-	}
+	req.Folder = n.folderNow()
 	req.Denials = n.Denials()
 	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
 	if n.wantsInvitation(err) {
@@ -62,7 +57,9 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	if err != nil {
 		return fmt.Errorf("join the grid: %w", err)
 	}
-	n.blankDisk.Store(false)
+	if req.Folder.GetMade() {
+		defer n.spendMark()
+	}
 	if fallback && slices.EqualFunc(grant.GetKeys(), n.current.Load().identity.Grant.Keys, func(a, b *api.Key) bool { return proto.Equal(a, b) }) {
 		return nil // and it keeps its certificate, since the member that answered may have a wrong clock
 	}

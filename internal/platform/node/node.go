@@ -33,7 +33,9 @@ type Options struct {
 	Capacity  int64 // a cache's size
 	// Copies names the files and folders in Dir that hold what the grid can make again, by the grid's ids.
 	Copies []string
-	Log    *slog.Logger
+	// MayBeEmpty lets a store start again in an emptied Dir. It is only for a grid that lies in one folder, and that nothing starts at boot.
+	MayBeEmpty bool
+	Log        *slog.Logger
 }
 
 // A Node is a server that has joined the grid.
@@ -59,13 +61,12 @@ type Node struct {
 	callers        callers
 	saver          saver // of the identity
 	capacity       int64
-	found          *api.ServerFolder // of a store
+	found          *api.ServerFolder // of a store, at its start
 	alias          string            // the host's name in Options.Listen, if it has one
 	displacedSince time.Time         // of the watch loop
 	displacements  atomic.Uint64
 	reach          reach
 	polls          polls
-	blankDisk      atomic.Bool // until the leader has been told
 	lock           *dirlock.Lock
 	status         atomic.Pointer[func() *api.NodeStatus]
 	amend          atomic.Pointer[func(*api.NodeStatus)]
@@ -94,7 +95,7 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 			n.Close()
 		}
 	}()
-	if role == api.Role_ROLE_STORE || role == api.Role_ROLE_CACHE || role == api.Role_ROLE_SITE_CACHE {
+	if role == api.Role_ROLE_CACHE || role == api.Role_ROLE_SITE_CACHE { // which would fill the disk under the mount
 		if err := awaitMount(ctx, o.Dir, n.Log); err != nil {
 			return nil, err
 		}

@@ -84,7 +84,7 @@ func (g *Grid) Invitation(who *api.Node) string {
 // To restart a node, stop it and join again with its Dir and Address.
 func (g *Grid) Join(who *api.Node, dir string) *node.Node {
 	g.t.Helper()
-	o := node.Options{Dir: dir, Join: g.Invitation(who), Listen: who.Address, Capacity: who.CapacityBytes}
+	o := node.Options{Dir: dir, Join: g.Invitation(who), Listen: who.Address, Capacity: who.CapacityBytes, MayBeEmpty: true}
 	if o.Dir == "" {
 		o.Dir = g.t.TempDir()
 	}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"crypto/rand"
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/folder"
+)
+
+// A store tells the leader what it has found at Dir, and the leader decides whether it may run there. The rule is in registry/folders.go.
+
+func (n *Node) findFolder(blank bool) error {
+	mount, err := folder.MountOf(n.Dir)
+	n.found = &api.ServerFolder{Path: []byte(filepath.Clean(n.Dir)), Mount: []byte(mount.Point), Made: folder.Marked(n.Dir)}
+	if blank {
+		n.found.Blank = rand.Text()
+	}
+	return err
+}
+
+// folderNow is what a request to join says of the folder. It is nil but for a store.
+func (n *Node) folderNow() *api.ServerFolder {
+	now := proto.CloneOf(n.found)
+	if now != nil && n.current.Load() != nil {
+		now.Blank = ""
+	}
+	return now
+}
+
+func (n *Node) spendMark() {
+	if err := folder.Unmark(n.Folder.Via(n.Dir)); err != nil {
+		n.Log.Warn("cannot remove the mark of `tess store init`", "error", n.Folder.Plain(err))
+	}
+}
+
+// Founded reports whether this start has made a store, with a token that none had joined with.
+func (n *Node) Founded() bool { return n.found.GetBlank() != "" && !n.found.GetMade() }
