@@ -370,7 +370,6 @@ type Node struct {
 	CapacityBytes int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"` // a cache's weight in rendezvous hashing
 	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`                                // takes nothing new, and still answers for what it has
 	Vocabulary    uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`                            // of a store, as it last joined; 0 if no leader has noted it
-	EmptiedMs     int64                  `protobuf:"varint,9,opt,name=emptied_ms,json=emptiedMs,proto3" json:"emptied_ms,omitempty"`             // when a store last came back with an empty folder or disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,13 +456,6 @@ func (x *Node) GetDraining() bool {
 func (x *Node) GetVocabulary() uint32 {
 	if x != nil {
 		return x.Vocabulary
-	}
-	return 0
-}
-
-func (x *Node) GetEmptiedMs() int64 {
-	if x != nil {
-		return x.EmptiedMs
 	}
 	return 0
 }
@@ -1710,9 +1702,10 @@ func (x *JoinRequest) GetFolder() *ServerFolder {
 type ServerFolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Mount         []byte                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`                           // the mount point that it is under
-	Empty         bool                   `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`                          // it had no identity
-	BlankDisk     bool                   `protobuf:"varint,4,opt,name=blank_disk,json=blankDisk,proto3" json:"blank_disk,omitempty"` // at this start, a further disk had no objects
+	Mount         []byte                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`  // the mount point that it is under
+	Empty         bool                   `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"` // only from release 0.8, where it has let the store in without its mount
+	Blank         string                 `protobuf:"bytes,5,opt,name=blank,proto3" json:"blank,omitempty"`  // set if it has no identity: random, and the same in each request of one start
+	Made          bool                   `protobuf:"varint,6,opt,name=made,proto3" json:"made,omitempty"`   // it has the mark of `tess store init`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1768,9 +1761,16 @@ func (x *ServerFolder) GetEmpty() bool {
 	return false
 }
 
-func (x *ServerFolder) GetBlankDisk() bool {
+func (x *ServerFolder) GetBlank() string {
 	if x != nil {
-		return x.BlankDisk
+		return x.Blank
+	}
+	return ""
+}
+
+func (x *ServerFolder) GetMade() bool {
+	if x != nil {
+		return x.Made
 	}
 	return false
 }
@@ -3389,7 +3389,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"denialsMac\x122\n" +
 	"\twithdrawn\x18\xfc\x02 \x03(\v2\x13.tess.v1.WithdrawalR\twithdrawn\x12/\n" +
 	"\x13retired_site_tokens\x18\xfd\x02 \x03(\tR\x11retiredSiteTokens\x12F\n" +
-	"\x13former_destinations\x18\x86\x03 \x03(\v2\x14.tess.v1.DestinationR\x12formerDestinations\"\x85\x02\n" +
+	"\x13former_destinations\x18\x86\x03 \x03(\v2\x14.tess.v1.DestinationR\x12formerDestinations\"\xec\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -3400,9 +3400,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1e\n" +
 	"\n" +
 	"vocabulary\x18\b \x01(\rR\n" +
-	"vocabulary\x12\x1d\n" +
-	"\n" +
-	"emptied_ms\x18\t \x01(\x03R\temptiedMs\"\xa6\x03\n" +
+	"vocabularyJ\x04\b\t\x10\n" +
+	"\"\xa6\x03\n" +
 	"\x06Layout\x12)\n" +
 	"\aregions\x18\x01 \x03(\v2\x0f.tess.v1.RegionR\aregions\x12#\n" +
 	"\x05sites\x18\x02 \x03(\v2\r.tess.v1.SiteR\x05sites\x12.\n" +
@@ -3510,13 +3509,13 @@ const file_api_grid_proto_rawDesc = "" +
 	"\adenials\x18\x06 \x01(\v2\x12.tess.v1.DirectoryR\adenials\x12\x12\n" +
 	"\x04host\x18\a \x01(\tR\x04host\x12\x1a\n" +
 	"\bfallback\x18\b \x01(\bR\bfallback\x12-\n" +
-	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\"m\n" +
+	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\"~\n" +
 	"\fServerFolder\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\fR\x05mount\x12\x14\n" +
-	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x1d\n" +
-	"\n" +
-	"blank_disk\x18\x04 \x01(\bR\tblankDisk\"\xca\x01\n" +
+	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x14\n" +
+	"\x05blank\x18\x05 \x01(\tR\x05blank\x12\x12\n" +
+	"\x04made\x18\x06 \x01(\bR\x04madeJ\x04\b\x04\x10\x05\"\xca\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
