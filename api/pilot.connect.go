@@ -39,6 +39,8 @@ const (
 	DispatchPushProcedure = "/tess.v1.Dispatch/Push"
 	// DispatchPullProcedure is the fully-qualified name of the Dispatch's Pull RPC.
 	DispatchPullProcedure = "/tess.v1.Dispatch/Pull"
+	// DispatchAliveProcedure is the fully-qualified name of the Dispatch's Alive RPC.
+	DispatchAliveProcedure = "/tess.v1.Dispatch/Alive"
 )
 
 // DispatchClient is a client for the tess.v1.Dispatch service.
@@ -47,6 +49,8 @@ type DispatchClient interface {
 	Push(context.Context, *PushRequest) (*PushResponse, error)
 	// Pull returns answers for this relay's pilots, waiting up to hold_s for the first.
 	Pull(context.Context, *PullRequest) (*PullResponse, error)
+	// Alive renews the leases of pilots that have called the relay, and whose requests have yet to be pushed.
+	Alive(context.Context, *AliveRequest) (*AliveResponse, error)
 }
 
 // NewDispatchClient constructs a client for the tess.v1.Dispatch service. By default, it uses the
@@ -72,13 +76,20 @@ func NewDispatchClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(dispatchMethods.ByName("Pull")),
 			connect.WithClientOptions(opts...),
 		),
+		alive: connect.NewClient[AliveRequest, AliveResponse](
+			httpClient,
+			baseURL+DispatchAliveProcedure,
+			connect.WithSchema(dispatchMethods.ByName("Alive")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // dispatchClient implements DispatchClient.
 type dispatchClient struct {
-	push *connect.Client[PushRequest, PushResponse]
-	pull *connect.Client[PullRequest, PullResponse]
+	push  *connect.Client[PushRequest, PushResponse]
+	pull  *connect.Client[PullRequest, PullResponse]
+	alive *connect.Client[AliveRequest, AliveResponse]
 }
 
 // Push calls tess.v1.Dispatch.Push.
@@ -99,12 +110,23 @@ func (c *dispatchClient) Pull(ctx context.Context, req *PullRequest) (*PullRespo
 	return nil, err
 }
 
+// Alive calls tess.v1.Dispatch.Alive.
+func (c *dispatchClient) Alive(ctx context.Context, req *AliveRequest) (*AliveResponse, error) {
+	response, err := c.alive.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DispatchHandler is an implementation of the tess.v1.Dispatch service.
 type DispatchHandler interface {
 	// Push hands over pilots' requests. It does not wait for their answers.
 	Push(context.Context, *PushRequest) (*PushResponse, error)
 	// Pull returns answers for this relay's pilots, waiting up to hold_s for the first.
 	Pull(context.Context, *PullRequest) (*PullResponse, error)
+	// Alive renews the leases of pilots that have called the relay, and whose requests have yet to be pushed.
+	Alive(context.Context, *AliveRequest) (*AliveResponse, error)
 }
 
 // NewDispatchHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -126,12 +148,20 @@ func NewDispatchHandler(svc DispatchHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(dispatchMethods.ByName("Pull")),
 		connect.WithHandlerOptions(opts...),
 	)
+	dispatchAliveHandler := connect.NewUnaryHandlerSimple(
+		DispatchAliveProcedure,
+		svc.Alive,
+		connect.WithSchema(dispatchMethods.ByName("Alive")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Dispatch/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DispatchPushProcedure:
 			dispatchPushHandler.ServeHTTP(w, r)
 		case DispatchPullProcedure:
 			dispatchPullHandler.ServeHTTP(w, r)
+		case DispatchAliveProcedure:
+			dispatchAliveHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -147,4 +177,8 @@ func (UnimplementedDispatchHandler) Push(context.Context, *PushRequest) (*PushRe
 
 func (UnimplementedDispatchHandler) Pull(context.Context, *PullRequest) (*PullResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Dispatch.Pull is not implemented"))
+}
+
+func (UnimplementedDispatchHandler) Alive(context.Context, *AliveRequest) (*AliveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Dispatch.Alive is not implemented"))
 }

@@ -111,7 +111,8 @@ func (*ListStockRequest) Descriptor() ([]byte, []int) {
 type Stock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tasks         []*StockedJobs         `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	Signer        string                 `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"` // changes when tickets need new capabilities
+	Signer        string                 `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`                      // changes when tickets need new capabilities
+	MaxBytes      int64                  `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // in a Fetch, if set: the tickets end with the one that passes this size
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +159,13 @@ func (x *Stock) GetSigner() string {
 		return x.Signer
 	}
 	return ""
+}
+
+func (x *Stock) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type StockedJobs struct {
@@ -612,10 +620,11 @@ var File_api_stock_proto protoreflect.FileDescriptor
 const file_api_stock_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/stock.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\"\x12\n" +
-	"\x10ListStockRequest\"K\n" +
+	"\x10ListStockRequest\"h\n" +
 	"\x05Stock\x12*\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x14.tess.v1.StockedJobsR\x05tasks\x12\x16\n" +
-	"\x06signer\x18\x02 \x01(\tR\x06signer\"5\n" +
+	"\x06signer\x18\x02 \x01(\tR\x06signer\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"5\n" +
 	"\vStockedJobs\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x02 \x03(\rR\x04jobs\"N\n" +

@@ -1,10 +1,44 @@
 package dispatch
 
+// Leases
+//
+// A pilot holds one lease for all its attempts. While it lasts, their jobs are given to nobody else. A lease decides only
+// when to try elsewhere: attempt numbers keep results right, so a wrong verdict wastes work and never changes an answer.
+// But wrong verdicts breed. Each stops a sound job, whose new start loads the links and servers that were already late.
+//
+// So the invariant is: a lease runs out only if the pilot has not called, and never because word of its call is late.
+//
+// A pilot calls a relay of its region at least three times a lease. The leader learns of a call in one of two ways:
+//
+//   - The relay pushes the request. That takes hundreds of bytes, and may wait behind any number of others.
+//   - The relay vouches for the pilot (Alive), in ten bytes that say how long ago it called. Twelve times a lease it does so
+//     for every call that no push has yet got through, on a connection that carries nothing large.
+//
+// Vouches can be late too, and so can this loop. So silence is no evidence until the relays have confirmed it. Each answer to a
+// vouch has the leader's time, which the relay returns once it has told of every call until then. A region's leases run on a clock
+// that stops a quarter of a lease after the oldest such time among its relays, since a pilot may have turned to any of them.
+// No two machines' clocks are compared. A relay of release 0.8 vouches for nobody, and holds no clock back.
+//
+// A pilot is in one of four states:
+//
+//	heard     It has called within a lease. If its relay has fallen silent, it gets half a lease more to turn to another.
+//	          If all its region's have, it gets five leases, and one from when they return. Five is also the most that late vouches give.
+//	hung up   Its connection broke. It gets no work, and has half a lease at most to call again.
+//	expired   Its jobs are offered to others, but nothing is logged. If it calls before another takes one, it keeps that one.
+//	forgotten It has no attempts left. If it calls, it is told to stop what it runs.
+//
+// A new leader has no leases. It finds the pilots in the log, and gives each a whole one. What still goes wrong is told by lapses.go.
+
 import (
+	"context"
+	"errors"
 	"slices"
+
+	"connectrpc.com/connect"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/prefetch"
 )
 
@@ -15,7 +49,54 @@ const (
 	hangupLeases = 1.0 / 2
 	// orphanLeases is how long after a pilot was last heard its attempts are given up even if nobody else has taken them, while its region is heard.
 	orphanLeases = 5
+	// unconfirmedLeases is how far a lease runs beyond what the relays have accounted for. It is past the time of two vouches.
+	unconfirmedLeases = 1.0 / 4
 )
+
+// Alive implements api.DispatchHandler.
+func (s *Service) Alive(ctx context.Context, req *api.AliveRequest) (*api.AliveResponse, error) {
+	if len(req.GetIncarnations()) != len(req.GetAgoMs()) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("incarnations and times differ in length"))
+	}
+	return ask(ctx, s, func(r *reconciler) *api.AliveResponse {
+		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
+		for i, incarnation := range req.GetIncarnations() {
+			if p := r.pilots[incarnation]; p != nil && p.region == rel.region {
+				r.vouch(p, r.now-float64(req.GetAgoMs()[i])/1000)
+			}
+		}
+		if to := req.GetCompleteTo(); to.GetGeneration() == r.id {
+			rel.accounted = max(rel.accounted, to.GetNowS())
+		}
+		return &api.AliveResponse{Generation: r.id, NowS: r.now}
+	})
+}
+
+// vouch takes a relay's word that p has called. Only a request says what it has room for, so an expired pilot just keeps its jobs until one comes.
+func (r *reconciler) vouch(p *pilot, called float64) {
+	if called <= max(p.heard, p.hungUp) {
+		return
+	}
+	if p.heard, p.hungUp = called, 0; !p.expired {
+		return
+	}
+	for _, a := range p.attempts {
+		a.vouchedUntil = max(a.vouchedUntil, called+r.lease()/2)
+		r.withdrawOffer(a)
+	}
+}
+
+// setLeaseClocks holds each region's back to what its relays have confirmed.
+func (r *reconciler) setLeaseClocks() {
+	for _, region := range r.contact {
+		region.behind = 0
+	}
+	for _, rel := range r.relays {
+		if region := r.contact[rel.region]; rel.vouches && !rel.silent(r) {
+			region.behind = max(region.behind, r.now-rel.accounted-unconfirmedLeases*r.lease())
+		}
+	}
+}
 
 // leasesPerTurn bounds the time that a turn spends on leases.
 const leasesPerTurn = 2000
@@ -32,6 +113,9 @@ func (r *reconciler) sweepLeases() {
 }
 
 func (r *reconciler) checkLeases() {
+	if r.toCheck > 0 {
+		r.setLeaseClocks()
+	}
 	for i := range min(r.toCheck, leasesPerTurn) {
 		r.toCheck--
 		r.cursor %= len(r.roll)
@@ -68,7 +152,7 @@ func (r *reconciler) checkLease(p *pilot) {
 	case r.now >= (returns{r}).hopeUntil(p):
 		for _, a := range p.attempts {
 			if a.logged && r.now >= a.vouchedUntil {
-				r.abort(a, api.Cause_CAUSE_LOST, "its pilot fell silent")
+				r.abortForSilence(a)
 			}
 		}
 	default:
@@ -77,7 +161,15 @@ func (r *reconciler) checkLease(p *pilot) {
 	p.checked = r.now
 }
 
+func (r *reconciler) abortForSilence(a *attempt) {
+	if a.pilot.expired && !a.ending {
+		r.lapses.givenUp[a.pilot.id] = r.now
+	}
+	r.abort(a, api.Cause_CAUSE_LOST, "its pilot fell silent")
+}
+
 func (r *reconciler) forget(p *pilot) {
+	r.lapses.await(p, false)
 	delete(r.pilots, p.id)
 	delete(p.site.namesakes, p)
 	if p.site.pilots[p.name] == p {
@@ -92,7 +184,8 @@ func (r *reconciler) deadline(p *pilot) float64 {
 	if p.hungUp > 0 && p.site.pilots[p.name] != p { // it has been started again
 		return p.hungUp
 	}
-	switch region := r.contact[p.region]; {
+	region := r.contact[p.region]
+	switch {
 	case p.hungUp > 0:
 		end = min(end, p.hungUp+hangupLeases*lease)
 	case region == nil || region.silent(r):
@@ -101,6 +194,9 @@ func (r *reconciler) deadline(p *pilot) float64 {
 		end = min(region.back+lease, p.heard+silentLeases*lease)
 	case p.relay != nil && p.relay.silent(r):
 		end += lease / 2 // to notice, and turn to another relay
+	}
+	if region != nil {
+		end = min(end+region.behind, p.heard+silentLeases*lease)
 	}
 	return max(end, r.graceUntil)
 }

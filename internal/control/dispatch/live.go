@@ -74,6 +74,7 @@ func (r *reconciler) live() *api.GridState {
 			region.CoresComputing, region.CoresStalled = region.CoresComputing+t.computing, region.CoresStalled+t.stalled
 		}
 	}
+	state.Problems = append(state.Problems, r.lapses.problems(r.generation, state.GetRegions())...)
 	state.SlowForPilots = r.health.Slow()
 	state.Warnings = append(state.Warnings, slowCaches(state.GetRegions(), r.caches.byName)...)
 	if held := r.rations.held(); held != "" {

@@ -15,7 +15,7 @@ import (
 // A pilot is one incarnation of a pilot process.
 type pilot struct {
 	// What a look at its lease reads comes first, since all of a million are looked at every few seconds.
-	heard        float64
+	heard        float64 // when it was last known to have called a relay
 	checked      float64 // when its lease was last looked at
 	hungUp       float64 // when its connection broke; 0 if it has not
 	site         *site
@@ -29,6 +29,7 @@ type pilot struct {
 
 	id        uint64
 	request   *api.SyncRequest // its newest; nil if this generation has had none
+	asked     float64          // when that came
 	seq       uint64           // of the request
 	session   *api.Claims      // with which the request came, as in call
 	open      bool             // the request has had no answer
@@ -41,6 +42,7 @@ type pilot struct {
 	peeks    []*peek
 	attempts []*attempt
 	over     []overAttempt // known to be stale or settled, and perhaps still mentioned by it
+	awaiting bool          // it is in lapses.awaiting
 	doubting bool          // it mentions attempts of which the log is being asked
 
 	health health.Pilot
@@ -115,11 +117,14 @@ func (r *reconciler) hear(rel *relay, c *call) {
 	if p.expired {
 		u = urgent
 	}
+	if p.expired || p.request == nil {
+		r.lapses.lives(p.id, p.region, r.now)
+	}
 	if p.request == nil && !req.GetLeaving() {
 		p.firstLeft = req.GetTimeLeftS()
 	}
 	p.request, p.seq, p.cores, p.relay, p.open, p.fresh = req, c.seq, c.cores, rel, true, true
-	p.session, p.heard, p.hungUp, p.expired = c.session, r.now, 0, false
+	p.session, p.heard, p.asked, p.hungUp, p.expired = c.session, r.now, r.now, 0, false
 	r.enqueue(p, u)
 }
 
@@ -148,7 +153,7 @@ func (r *reconciler) reconcile(p *pilot) {
 		r.blank = &api.SyncResponse{}
 	}
 	*r.blank = api.SyncResponse{Seq: p.seq, Peeks: p.settlePeeks()}
-	reply := answer{incarnation: p.id, session: p.session, response: r.blank}
+	reply := answer{to: p, session: p.session, response: r.blank}
 	for _, a := range p.attempts {
 		switch {
 		case a.listed || !a.logged || a.ending || r.now < a.vouchedUntil:
@@ -162,6 +167,7 @@ func (r *reconciler) reconcile(p *pilot) {
 			r.backlog.askForLesson(&reply, a.id)
 		}
 	}
+	r.lapses.await(p, len(reply.bind) > 0)
 	for _, h := range p.request.GetHeld() {
 		if r.isOver(p, h.GetId()) {
 			reply.response.Stop = append(reply.response.Stop, h.GetId())
@@ -188,7 +194,9 @@ func (r *reconciler) reconcile(p *pilot) {
 	reply.response.ToCentre = r.backlog.steerOutputs(p)
 	if p.open && (reply.response.Dismissed || reply.response.ToCentre != nil || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace)+len(reply.response.Trims) > 0) {
 		p.open, r.blank = false, nil
-		p.relay.outbox = append(p.relay.outbox, reply)
+		p.relay.add(new(reply))
+	} else if p.open && len(p.relay.order) > 0 {
+		delete(p.relay.newest, p) // it has learned what an answer that still waits would say
 	}
 }
 
@@ -335,7 +343,7 @@ func (r *reconciler) enrol(p *pilot) {
 		m.Site, m.Tags = p.site.name, p.site.vouch(m.Tags)
 		m.Place, m.User = retry.Place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
 		if req.TimeLeftS != nil {
-			m.Deadline = p.heard + req.GetTimeLeftS()
+			m.Deadline = p.asked + req.GetTimeLeftS()
 		}
 		if tasks := p.site.finishing; p.site.draining {
 			m.Finishing = func(task uint64) bool { return slices.Contains(tasks, task) }

@@ -39,6 +39,7 @@ type reconciler struct {
 	oversized map[*attempt]bool           // those whose outputs fitted no stores when last heard of
 	hidden    map[*attempt]hiddenSave     // that may have started without an earlier attempt's save
 	unsaved   unsavedAttempts
+	lapses    lapses
 	pilots    map[uint64]*pilot        // by incarnation
 	due       [answerable + 1][]*pilot // to be reconciled, by urgency
 	relays    map[string]*relay        // by session
@@ -75,6 +76,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 		generation: g, health: health.New(cfg.Node.Log), attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
 		hidden: map[*attempt]hiddenSave{}, oversized: map[*attempt]bool{}, unsaved: unsavedAttempts{byTask: map[uint64]map[*attempt]uint32{}},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, contact: map[string]*contact{},
+		lapses: lapses{awaiting: map[*pilot]bool{}, givenUp: map[uint64]float64{}},
 	}
 	r.sites = &sites{generation: g, reenrol: r.reenrol, byName: map[string]*site{}}
 	r.backlog = &backlog{
@@ -214,7 +216,7 @@ func (r *reconciler) turn(inbox []func()) {
 
 func (r *reconciler) deliver() {
 	for _, rel := range r.relays {
-		rel.deliver()
+		rel.deliver(rel)
 	}
 }
 
@@ -229,6 +231,7 @@ func (r *reconciler) sweep() {
 	r.sites.drain()
 	r.sites.sweep()
 	r.sweepRelays()
+	r.lapses.sweep(r.generation)
 	returns{r}.sweep()
 	r.caches.sweep()
 	r.sweepHidden()

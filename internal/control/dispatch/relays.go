@@ -3,7 +3,6 @@ package dispatch
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
-	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
@@ -25,6 +23,7 @@ type contact struct {
 	heard  float64
 	back   float64 // when it was last heard after a silence
 	pushed bool    // of a region: its relays have returned what they saw before this leader
+	behind float64 // of a region: by how much its leases' clock is slow, since a relay has yet to say who has called
 }
 
 // silent relies on relays' pulling again four times a lease.
@@ -41,33 +40,29 @@ func (c *contact) hear(r *reconciler) {
 type relay struct {
 	contact
 	broken bool // the last that was seen of it was a pull's connection breaking
-	outbox []answer
-	pulls  []chan []answer // calls that wait, oldest first; each gets one value
+	region string
+	outbox
+
+	vouches   bool    // it is of release 0.9 or later
+	accounted float64 // the leader has been told of every pilot that had called it by then
 }
 
-// An answer is a response whose bindings have yet to be read, which happens outside the loop.
-type answer struct {
-	incarnation uint64
-	response    *api.SyncResponse
-	bind        []schedule.AttemptID
-	giveWay     map[schedule.AttemptID]float64
-	staged      map[schedule.AttemptID]*api.Selection // for those that are asked for a lesson
-	session     *api.Claims                           // of its pilot
-}
+// maxInputs ends a pull's bindings. Each input takes about a kilobyte on its way through the leader and the relay.
+const maxInputs = 10_000
 
-const (
-	maxAnswers = 500
-	// maxInputs ends a pull's bindings. Each input takes about a kilobyte on its way through the leader and the relay.
-	maxInputs = 10_000
-	// maxPullBytes ends them too, since a program and each input's path may be long.
-	maxPullBytes = 16 << 20
-)
+// room is the size after which an answer to a relay ends. One of release 0.8 names none, and drops what does not arrive in time.
+func room(asked int64) int {
+	if asked <= 0 {
+		return 256 << 10
+	}
+	return int(min(asked, dial.MostBatch))
+}
 
 func (r *reconciler) relay(caller *api.Claims, session string) *relay {
 	key := caller.GetName() + "/" + session
 	rel := r.relays[key]
 	if rel == nil {
-		rel = &relay{}
+		rel = &relay{region: caller.GetRegion(), accounted: r.now}
 		r.relays[key] = rel
 	}
 	r.hearRegion(caller.GetRegion())
@@ -87,17 +82,6 @@ func (r *reconciler) sweepRelays() {
 	for key, rel := range r.relays {
 		if r.now-rel.heard > 2*silentLeases*r.lease() {
 			delete(r.relays, key)
-		}
-	}
-}
-
-func (rel *relay) deliver() {
-	for len(rel.outbox) > 0 && len(rel.pulls) > 0 {
-		n := min(len(rel.outbox), maxAnswers)
-		rel.pulls[0] <- slices.Clip(rel.outbox[:n])
-		rel.pulls, rel.outbox = rel.pulls[1:], rel.outbox[n:]
-		if len(rel.outbox) == 0 {
-			rel.outbox = nil
 		}
 	}
 }
@@ -163,31 +147,26 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 		return resp, nil
 	}
 	var rel *relay
-	pull := make(chan []answer, 1)
+	call := &pull{line: req.GetLine(), answers: make(chan []*answer, 1)}
 	r.post(func() {
 		rel = r.relay(auth.Caller(ctx), req.GetRelaySession())
-		rel.pulls = append(rel.pulls, pull)
+		rel.vouches = req.GetLine() > 0
+		r.answerAgain(rel, rel.begin(call, req.GetGot()))
 	})
-	giveUp := func() {
-		r.post(func() {
-			if i := slices.Index(rel.pulls, pull); i >= 0 {
-				rel.pulls = slices.Delete(rel.pulls, i, i+1)
-				pull <- nil
-			}
-		})
-	}
+	giveUp := func() { r.post(func() { rel.release(call) }) }
 	defer time.AfterFunc(s.hold(req.GetHoldS()), giveUp).Stop()
-	answers, err := await(ctx, r, pull)
+	answers, err := await(ctx, r, call.answers)
 	if err != nil {
-		giveUp() // the relay repeats its requests after a failed pull, so answers may be dropped
+		giveUp() // its next pull shows that the answers were lost
 		r.post(func() { rel.broken = true })
 		return nil, err
 	}
-	if resp.Answers, err = s.reveal(answers); err != nil {
+	resp.Serial = call.serial
+	if resp.Answers, err = s.reveal(answers, room(req.GetMaxBytes())); err != nil {
 		return nil, unavailable(err)
 	}
-	if rest := answers[len(resp.GetAnswers()):]; len(rest) > 0 {
-		r.post(func() { rel.outbox = slices.Concat(rest, rel.outbox) })
+	if n := len(resp.GetAnswers()); n < len(answers) {
+		r.post(func() { rel.putBack(call, n) })
 	}
 	// Or a restore could give an attempt's number twice. The pull itself succeeds, so pilots keep their leases while the stores are away, and ask again.
 	if len(resp.GetAnswers()) > 0 && s.cfg.Kept != nil && !s.keptSoon(ctx) {
@@ -196,6 +175,16 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 		}
 	}
 	return resp, nil
+}
+
+// answerAgain is for answers that never reached a relay. They are made afresh, since they may be out of date.
+func (r *reconciler) answerAgain(rel *relay, lost []*answer) {
+	for _, a := range lost {
+		if p := a.to; p.relay == rel && p.hungUp == 0 && r.pilots[p.id] == p {
+			p.open = true
+			r.touch(p)
+		}
+	}
 }
 
 // keptSoon gives the stores a moment to return, which also paces the pilots that ask again.
@@ -210,7 +199,7 @@ func (s *Service) keptSoon(ctx context.Context) bool {
 }
 
 // reveal completes the first answers, or all, with their bindings. A pilot that gets only some of its own gets the rest when it asks again.
-func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
+func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err error) {
 	if len(answers) == 0 {
 		return nil, nil
 	}
@@ -218,19 +207,20 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 		builders := map[string]*binding.Builder{} // by site token, with which the capabilities end
 		nodes := sync.OnceValue(s.cfg.Nodes)
 		inputs, bytes := 0, 0
-		full := func() bool { return inputs >= maxInputs || bytes >= maxPullBytes }
+		full := func() bool { return inputs >= maxInputs || bytes >= room }
 		for _, a := range answers {
 			if full() {
 				break
 			}
+			bytes += proto.Size(a.response)
 			builder := builders[a.session.GetId()]
 			if builder == nil && len(a.bind) > 0 {
 				builder = binding.NewBuilder(db, s.cfg.Node.Keys.For(a.session), s.cfg.Node.Directory())
 				builder.Nodes = nodes
 				builders[a.session.GetId()] = builder
 			}
-			for _, id := range a.bind {
-				if full() {
+			for i, id := range a.bind {
+				if i > 0 && full() {
 					break
 				}
 				b, err := builder.Build(wireID(id))
@@ -243,7 +233,7 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
 				bytes += proto.Size(b)
 			}
-			out = append(out, &api.Answer{Incarnation: a.incarnation, Response: a.response})
+			out = append(out, &api.Answer{Incarnation: a.to.id, Response: a.response})
 		}
 		return nil
 	})
@@ -253,14 +243,4 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 // hold bounds the time for which a caller asks to wait.
 func (s *Service) hold(seconds float64) time.Duration {
 	return api.Duration(min(seconds, s.cfg.Node.Directory().Lease().Seconds()))
-}
-
-func (a *answer) askToGiveWay(at *attempt, sched fleetScheduler) {
-	if !at.task.Preview {
-		return
-	}
-	if a.giveWay == nil {
-		a.giveWay = map[schedule.AttemptID]float64{}
-	}
-	a.giveWay[at.id] = sched.GiveWay(at.id)
 }

@@ -131,7 +131,7 @@ func (s stocks) Fetch(ctx context.Context, req *api.Stock) (*api.Tickets, error)
 	resp, bytes := &api.Tickets{Covered: uint32(len(ids))}, 0
 	err = s.eachJob(ids, func(db pebble.Reader, v *queue.View, i int) error {
 		stocked, ok := inStock[ids[i]]
-		if bytes >= maxPullBytes/4 {
+		if bytes >= room(req.GetMaxBytes()) {
 			resp.Covered, ok = min(resp.GetCovered(), uint32(i)), false
 		}
 		if untried, err := v.Untried(ids[i].Job); !ok || !untried {

@@ -82,7 +82,7 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 func (r *reconciler) giveUp(a *attempt) {
 	switch a.stall.Offered {
 	case api.Trouble_TROUBLE_UNSPECIFIED:
-		r.abort(a, api.Cause_CAUSE_LOST, "its pilot fell silent")
+		r.abortForSilence(a)
 	case api.Trouble_TROUBLE_STORES:
 		r.abort(a, api.Cause_CAUSE_NO_STORES, "its pilot "+health.Words(a.stall.Offered))
 	default:

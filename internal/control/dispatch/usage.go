@@ -64,7 +64,7 @@ func (s *Service) held(ctx context.Context, running []*api.Attempt, fresh time.D
 				}
 			}
 			f.held[at], held.Usage.WallS = held, max(r.now-a.bound, a.usage.GetWallS())
-			if r.now-max(a.pilot.heard, a.bound) > fresh.Seconds() && !a.pilot.expired && a.pilot.hungUp == 0 {
+			if r.now-max(a.pilot.asked, a.bound) > fresh.Seconds() && !a.pilot.expired && a.pilot.hungUp == 0 {
 				f.stale[a.pilot] = at.GetId()
 			}
 		}

@@ -40,7 +40,7 @@ func TestARelayNamesTheFilesOfItsBindingsAndHowFarBackItCan(t *testing.T) {
 }
 
 func TestABindingIsRecordedBeforeItsPilotHasIt(t *testing.T) {
-	r := &relay{node: nodetest.New(t, &api.Settings{LeaseS: 3600}).Matchmaker, polls: map[uint64]*poll{}, handed: &handouts{start: time.Now()}, ledger: stock.Open(nil)}
+	r := &relay{node: nodetest.New(t, &api.Settings{LeaseS: 3600}).Matchmaker, polls: map[uint64]*poll{}, unheard: map[uint64]time.Time{}, handed: &handouts{start: time.Now()}, ledger: stock.Open(nil)}
 	var named *api.HandedResponse
 	req := &api.SyncRequest{Incarnation: 7, HoldS: 3600, DirectoryEpoch: math.MaxInt64, Machine: &api.Machine{Total: &api.Resources{Cores: 1}}}
 	r.hold(&api.Claims{}, req, func(*api.SyncResponse, error) {

@@ -5,6 +5,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,6 +29,13 @@ import (
 // sessionLife is how long a renewed session lasts. It is renewed when half of that is left.
 const sessionLife = 24 * time.Hour
 
+// Line 0 to the leader is left to the few bytes that keep leases. Each of the next workLines has a push and a pull
+// under way, so that nothing waits a round trip for the one before it. The last carries what nobody waits for.
+const (
+	workLines = 3
+	bulkLine  = workLines + 1
+)
+
 type relay struct {
 	node    *node.Node
 	leader  api.DispatchClient
@@ -45,11 +53,13 @@ type relay struct {
 	handedOut prometheus.Counter
 
 	mu         sync.Mutex
-	polls      map[uint64]*poll // the newest request of each pilot that waits here, by incarnation
-	due        [lanes][]*poll   // to be pushed
-	hangups    []*poll          // whose pilots have hung up, and the leader has yet to be told
-	generation uint64
-	heard      time.Time // when a pull last returned
+	polls      map[uint64]*poll     // the newest request of each pilot that waits here, by incarnation
+	due        queue                // to be pushed
+	unheard    map[uint64]time.Time // when each pilot last called, unless the leader has been told so
+	hangups    []*poll              // whose pilots have hung up, and the leader has yet to be told
+	generation uint64               // of the leader that last answered a pull
+	led        bool                 // the last pull to end had an answer
+	heard      time.Time            // when a leader last answered
 	ledger     *stock.Ledger
 	owed       chan struct{} // if set, it is closed once the leader has all the ledger's sightings
 	paid       time.Time     // when that began, or last got further
@@ -60,9 +70,9 @@ type poll struct {
 	ask    *api.Ask
 	done   relayconn.Done // called by whoever takes the poll out of relay.polls
 	timer  *time.Timer    // releases it
-	queued bool           // it is in relay.due
-	pushes int            // under way, that carry it
-	stale  bool           // a newer request has replaced it
+	came   time.Time
+	lane   int // in which it waits, while it is due
+	pushes int // under way, that carry it
 }
 
 // Serve runs a relay on n until ctx ends.
@@ -74,6 +84,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		wake:    make(chan struct{}, 1),
 		renew:   make(chan struct{}, 1),
 		polls:   map[uint64]*poll{},
+		unheard: map[uint64]time.Time{},
 		heard:   time.Now(),
 		handed:  loadHandouts(n.Dir, n.Log),
 
@@ -88,9 +99,18 @@ func Serve(ctx context.Context, n *node.Node) error {
 	r.gauge("tess_relay_pilots", "Pilots with a request waiting at this relay.", func() int { return len(r.polls) })
 	r.gauge("tess_relay_stock_jobs", "Jobs in the region's stock that this relay could start with no leader.", r.ledger.Stocked)
 	r.gauge("tess_relay_kept_reports", "Reports that this relay keeps until a leader has them.", r.ledger.Reports)
-	// With several calls under way, nothing waits a round trip for the one before it.
-	return n.Serve(ctx, r.announce, r.handed.keep, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull,
-		r.restock, r.provide, r.watch, r.returnSightings, r.writeLedger)
+	loops := []func(context.Context) error{r.announce, r.handed.keep, r.vouch, r.provide, r.watch, r.writeLedger}
+	onLine := func(line int, loop func(context.Context) error) {
+		loops = append(loops, func(ctx context.Context) error { return loop(dial.OnLine(ctx, line)) })
+	}
+	for line := 1; line <= workLines; line++ {
+		onLine(line, r.push)
+		onLine(line, func(ctx context.Context) error { return r.pull(ctx, line) })
+	}
+	onLine(bulkLine, r.pushRenewals)
+	onLine(bulkLine, r.restock)
+	onLine(bulkLine, r.returnSightings)
+	return n.Serve(ctx, loops...)
 }
 
 func (r *relay) gauge(name, help string, count func() int) {
@@ -117,10 +137,10 @@ func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done relayconn.Do
 		done(nil, connect.NewError(connect.CodeInvalidArgument, errors.New("a pilot's request needs an incarnation and a machine with cores")))
 		return nil
 	}
-	p := &poll{ask: &api.Ask{Pilot: claims, Request: req}, done: done}
+	p := &poll{ask: &api.Ask{Pilot: claims, Request: req}, done: done, came: time.Now()}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if old := r.polls[req.Incarnation]; old != nil {
+	if old := cmp.Or(r.polls[req.Incarnation], r.due.newest[req.Incarnation]); old != nil {
 		if old.ask.Pilot.Site != claims.Site || old.ask.Pilot.Name != claims.Name || old.ask.Pilot.OnlyUser != claims.OnlyUser {
 			done(nil, connect.NewError(connect.CodePermissionDenied, errors.New("another pilot uses this incarnation")))
 			return nil
@@ -129,8 +149,9 @@ func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done relayconn.Do
 			done(&api.SyncResponse{}, nil)
 			return nil
 		}
-		old.stale = true
-		r.answer(old, &api.SyncResponse{})
+		if r.polls[req.Incarnation] == old {
+			r.answer(old, &api.SyncResponse{})
+		}
 	}
 	dir := r.node.Directory()
 	wait := dir.Lease() / 3
@@ -140,7 +161,7 @@ func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done relayconn.Do
 		wait = api.Duration(req.HoldS)
 	}
 	p.timer = time.AfterFunc(wait, func() { r.release(p, false) })
-	r.polls[req.Incarnation] = p
+	r.polls[req.Incarnation], r.unheard[req.Incarnation] = p, p.came
 	r.attend(p)
 	r.enqueue(p)
 	return func() { r.release(p, true) }
@@ -178,9 +199,10 @@ func (r *relay) release(p *poll, hungUp bool) {
 	r.answer(p, &api.SyncResponse{})
 	if hungUp {
 		r.keep(p.ask, req.Reports) // the leader may have gone too
-		if p.queued {              // the hangup waits for its request, which may be among the renewals
-			r.due[asking] = append(r.due[asking], p)
+		if r.due.has(p) {          // the hangup waits for its request, which may be among the renewals
+			r.due.add(p, asking)
 		}
+		delete(r.unheard, req.Incarnation)
 		r.hangups = append(r.hangups, p)
 		signal(r.wake)
 	}

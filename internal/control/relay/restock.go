@@ -2,6 +2,9 @@ package relay
 
 import (
 	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 )
@@ -15,39 +18,41 @@ const (
 
 // restock keeps the ledger's tickets those of the region's stock.
 func (r *relay) restock(ctx context.Context) error {
-	for {
+	for s := new(sender); ; {
 		changed := r.node.Changed()
-		_ = r.restockOnce(ctx) // the old tickets serve meanwhile, and pull says when no leader answers
-		if !sleep(ctx, r.node.Directory().Lease()/listsPerLease, changed) {
+		wait := r.node.Directory().Lease() / listsPerLease
+		if r.restockOnce(ctx, s) {
+			wait = 0
+		}
+		if !sleep(ctx, wait, changed) {
 			return ctx.Err()
 		}
 	}
 }
 
-func (r *relay) restockOnce(ctx context.Context) error {
-	call, cancel := r.deadline(ctx)
-	listed, err := r.stocks.List(call, &api.ListStockRequest{})
-	cancel()
+// restockOnce lists the stock and fetches tickets, until the list is old. It reports whether more are then missing.
+// After a failure the old tickets serve, and pull says that no leader answers.
+func (r *relay) restockOnce(ctx context.Context, s *sender) (more bool) {
+	began := time.Now()
+	listed, err := r.stocks.List(r.patient(ctx), &api.ListStockRequest{})
 	if err != nil {
-		return err
+		return false
 	}
+	old := time.Now().Add(max(r.node.Directory().Lease()/listsPerLease, 4*time.Since(began)))
 	var missing []*api.StockedJobs
 	r.change(func() { missing = r.ledger.Listed(listed).GetTasks() })
 	if len(missing) > 0 {
 		defer signal(r.restocked)
 	}
-	for room := true; room && len(missing) > 0; {
+	for began = time.Now(); len(missing) > 0 && began.Before(old); began = time.Now() {
 		some, _ := cutJobs(missing, fetchedAtOnce)
-		call, cancel := r.deadline(ctx)
-		resp, err := r.stocks.Fetch(call, &api.Stock{Tasks: some})
-		cancel()
-		if err != nil {
-			return err
+		resp, err := r.stocks.Fetch(r.patient(ctx), &api.Stock{Tasks: some, MaxBytes: int64(s.size.Size())})
+		if s.ended(ctx, proto.Size(resp), began, err); err != nil || !r.addTickets(resp.GetTickets()) {
+			return false
 		}
-		room = r.addTickets(resp.GetTickets())
 		_, missing = cutJobs(missing, max(int(resp.GetCovered()), 1))
 	}
-	return nil
+	return len(missing) > 0
 }
 
 // addTickets reports whether there is room for more. Jobs that bring files wait for provide.

@@ -28,6 +28,7 @@ const (
 // A returner tells the leader what the ledger has seen, and takes parked outputs to the stores.
 type returner struct {
 	*relay
+	sender
 	caches     *checkpoint.Client
 	stores     *storeclient.Client
 	turns      chan struct{} // has a token for each output under way
@@ -48,7 +49,7 @@ func (r *relay) returnSightings(ctx context.Context) error {
 	defer rt.working.Wait()
 	for full := time.Now(); sleep(ctx, n.Directory().Lease()/returnsPerLease, r.toReturn); {
 		r.mu.Lock()
-		owed, led := r.owed, r.generation != 0 && !r.silent()
+		owed, led := r.owed, r.led && !r.silent()
 		var due []*api.Sighting
 		if led {
 			due = r.ledger.Sightings()
@@ -84,8 +85,8 @@ func (rt *returner) carries(s *api.Sighting) bool {
 // tell returns sightings. After a time alone it calls even with none, so that a new leader knows to wait for the other regions'.
 func (rt *returner) tell(ctx context.Context, due []*api.Sighting, anyway bool) error {
 	for ; len(due) > 0 || anyway; anyway = false {
-		n := 0
-		for bytes := 0; n < min(len(due), maxBatch) && bytes < maxBatchBytes; n++ {
+		n, bytes := 0, 0
+		for ; n < min(len(due), maxBatch) && bytes < rt.size.Size(); n++ {
 			bytes += proto.Size(due[n])
 		}
 		req := &api.ReturnRequest{Sightings: due[:n]}
@@ -95,10 +96,9 @@ func (rt *returner) tell(ctx context.Context, due []*api.Sighting, anyway bool) 
 				s.Stuck = true
 			}
 		}
-		call, cancel := rt.deadline(ctx)
-		resp, err := rt.stocks.Return(call, req)
-		cancel()
-		if err != nil {
+		began := time.Now()
+		resp, err := rt.stocks.Return(rt.patient(ctx), req)
+		if rt.ended(ctx, bytes, began, err); err != nil {
 			return err
 		}
 		rt.change(func() {

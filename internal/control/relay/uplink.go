@@ -1,8 +1,12 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,18 +20,8 @@ const (
 	maxBatch = 2000
 	// maxBatchItems bounds the attempts that one push mentions.
 	maxBatchItems = 4000
-	// maxBatchBytes ends a push. With its last request it is still far under what the leader reads.
-	maxBatchBytes = 8 << 20
 	// longestPause keeps the search for a new leader well under the time of an election.
 	longestPause = 100 * time.Millisecond
-)
-
-// A request waits in one of three lanes.
-const (
-	reporting = iota // it has reports, which go first
-	asking           // its pilot could take work
-	renewing         // nothing waits for it
-	lanes
 )
 
 // Renewals are gathered for this part of a lease, and sent in batches of maxRenewals.
@@ -36,26 +30,11 @@ const (
 	maxRenewals      = 500
 )
 
-func laneOf(req *api.SyncRequest) int {
-	freed := func(h *api.Held) bool { return h.GetPhase() == api.Held_PHASE_UPLOADING }
-	switch {
-	case len(req.Reports) > 0:
-		return reporting
-	case len(req.Held) < int(req.Machine.Total.Cores), req.Leaving, len(req.Peeked) > 0, slices.ContainsFunc(req.Held, freed):
-		return asking
-	}
-	return renewing
-}
-
 // enqueue makes p due. The caller holds r.mu.
 func (r *relay) enqueue(p *poll) {
-	if p.queued || p.alone() {
-		return
-	}
-	p.queued = true
-	lane := laneOf(p.ask.Request)
-	r.due[lane] = append(r.due[lane], p)
-	if lane == renewing {
+	if p.alone() {
+		delete(r.due.newest, p.incarnation())
+	} else if r.due.add(p, laneOf(p.ask.Request)); p.lane == renewing {
 		signal(r.renew)
 	} else {
 		signal(r.wake)
@@ -74,35 +53,36 @@ type batch struct {
 	polls   []*poll
 	items   int
 	bytes   int
+	room    int // for bytes
 	hangups []*api.Hangup
 }
 
 // take moves requests from a lane to b, until it has limit. The caller holds r.mu.
 func (r *relay) take(b *batch, lane, limit int) {
-	for len(r.due[lane]) > 0 && len(b.polls) < limit && b.items < maxBatchItems && b.bytes < maxBatchBytes {
-		p := r.due[lane][0]
-		r.due[lane][0], r.due[lane] = nil, r.due[lane][1:]
-		if p.queued && !p.stale {
-			b.polls = append(b.polls, p)
-			p.pushes++
-			b.bytes += proto.Size(p.ask)
-			b.items += len(p.ask.Request.Held) + len(p.ask.Request.Reports)
+	for len(b.polls) < limit && b.items < maxBatchItems && b.bytes < b.room {
+		p := r.due.next(lane)
+		if p == nil {
+			return
 		}
-		p.queued = false
+		b.polls = append(b.polls, p)
+		p.pushes++
+		b.bytes += proto.Size(p.ask)
+		b.items += len(p.ask.Request.Held) + len(p.ask.Request.Reports)
 	}
 }
 
-func (r *relay) nextUrgent() (b batch) {
+func (r *relay) nextUrgent(room int) batch {
+	b := batch{room: room}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.take(&b, reporting, maxBatch)
 	r.take(&b, asking, maxBatch)
-	if len(r.due[reporting])+len(r.due[asking]) > 0 {
+	if len(r.due.lanes[reporting])+len(r.due.lanes[asking]) > 0 {
 		signal(r.wake)
 	}
 	// A request that arrived after its hangup would revive the pilot.
 	r.hangups = slices.DeleteFunc(r.hangups, func(p *poll) bool {
-		if p.queued || p.pushes > 0 {
+		if r.due.has(p) || p.pushes > 0 {
 			return false
 		}
 		b.hangups = append(b.hangups, &api.Hangup{Incarnation: p.ask.Request.Incarnation, Seq: p.ask.Request.Seq})
@@ -111,19 +91,20 @@ func (r *relay) nextUrgent() (b batch) {
 	return b
 }
 
-func (r *relay) nextRenewals() (b batch, more bool) {
+func (r *relay) nextRenewals(room int) (_ batch, more bool) {
+	b := batch{room: room}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.take(&b, renewing, maxRenewals)
-	return b, len(r.due[renewing]) > 0
+	return b, len(r.due.lanes[renewing]) > 0
 }
 
 // push sends whatever is urgent as soon as it is due. Batches form by themselves while all pushers are busy.
 func (r *relay) push(ctx context.Context) error {
-	for failures := 0; ; {
+	for s := new(sender); ; {
 		select {
 		case <-r.wake:
-			failures = r.send(ctx, r.nextUrgent(), failures)
+			r.send(ctx, r.nextUrgent(s.size.Size()), s)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -133,7 +114,7 @@ func (r *relay) push(ctx context.Context) error {
 // pushRenewals sends the requests of pilots that are fully busy, which are most. Sent one by
 // one they would cost the leader more than the jobs do, and after an election they would bury the reports.
 func (r *relay) pushRenewals(ctx context.Context) error {
-	for failures := 0; ; {
+	for s := new(sender); ; {
 		select {
 		case <-r.renew:
 		case <-ctx.Done():
@@ -145,16 +126,34 @@ func (r *relay) pushRenewals(ctx context.Context) error {
 		}
 		for more := true; more && ctx.Err() == nil; {
 			var b batch
-			b, more = r.nextRenewals()
-			failures = r.send(ctx, b, failures)
+			b, more = r.nextRenewals(s.size.Size())
+			r.send(ctx, b, s)
 		}
 	}
 }
 
-// send pushes b, or makes its requests due again. It returns the number of failures in a row.
-func (r *relay) send(ctx context.Context, b batch, failures int) int {
+// A sender is what one loop has learned of its line.
+type sender struct {
+	size     dial.Batch
+	failures int // in a row
+}
+
+// ended takes the outcome of a call that began to move so many bytes at a time. After a failure it waits a little.
+func (s *sender) ended(ctx context.Context, bytes int, began time.Time, err error) {
+	if err == nil {
+		s.failures = 0
+		s.size.Carried(bytes, time.Since(began))
+		return
+	}
+	s.failures++
+	s.size.Failed()
+	_ = dial.Pause(ctx, s.failures, longestPause) // the loop checks ctx
+}
+
+// send pushes b, or makes its requests due again.
+func (r *relay) send(ctx context.Context, b batch, s *sender) {
 	if len(b.polls)+len(b.hangups) == 0 {
-		return failures
+		return
 	}
 	req := &api.PushRequest{RelaySession: r.session, Hangups: b.hangups}
 	for _, p := range b.polls {
@@ -166,69 +165,60 @@ func (r *relay) send(ctx context.Context, b batch, failures int) int {
 	if owed != nil { // or the leader would bind jobs again that the region has run
 		sleep(ctx, r.node.Directory().Lease()/2-time.Since(paid), owed)
 	}
-	call, cancel := r.deadline(ctx)
-	defer cancel()
-	if unsure { // only a pull may find the leader again
-		cancel()
+	began, err := time.Now(), errNoLeader
+	if !unsure { // only a pull may find the leader again
+		_, err = r.leader.Push(r.patient(ctx), req)
 	}
-	if _, err := r.leader.Push(call, req); err == nil {
-		failures = 0
-	} else {
-		failures++
-		_ = dial.Pause(ctx, failures, longestPause) // the caller checks ctx
-	}
+	s.ended(ctx, b.bytes, began, err)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range b.polls {
-		p.pushes--
-		if failures > 0 && r.polls[p.ask.Request.Incarnation] == p {
+		if p.pushes--; err == nil {
+			r.told(p.incarnation(), p.came)
+		} else if r.polls[p.incarnation()] == p {
 			r.enqueue(p)
 		}
 	}
 	if len(r.hangups) > 0 {
 		signal(r.wake)
 	}
-	return failures
 }
 
-// deadline bounds a call to the leader. Pings notice a dead one sooner; this is for one that is stuck.
-func (r *relay) deadline(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, r.node.Directory().Lease()/3+2*dial.MatchmakerSilence)
+var errNoLeader = errors.New("no leader answers")
+
+// patient is for a call to the leader. Pings notice a dead one sooner; this is for one that is stuck.
+func (r *relay) patient(ctx context.Context) context.Context {
+	return dial.WithPatience(ctx, r.node.Directory().Lease()/3+2*dial.MatchmakerSilence)
 }
 
 // pull hands the leader's answers to the pilots that wait for them.
-func (r *relay) pull(ctx context.Context) error {
-	for failures := 0; ; {
-		req := &api.PullRequest{RelaySession: r.session}
+func (r *relay) pull(ctx context.Context, line int) error {
+	var got uint64
+	for s := new(sender); ctx.Err() == nil; {
+		req := &api.PullRequest{RelaySession: r.session, Line: uint32(line), Got: got, MaxBytes: int64(s.size.Size())}
 		r.mu.Lock()
-		if r.generation != 0 { // else the leader's generation is wanted at once
-			req.HoldS, req.Generation = r.node.Directory().Lease().Seconds()/4, r.generation
+		if req.Generation = r.generation; r.led && s.failures == 0 { // else an answer is wanted at once
+			req.HoldS = r.node.Directory().Lease().Seconds() / 4
 		}
 		r.mu.Unlock()
-		call, cancel := r.deadline(ctx)
-		resp, err := r.leader.Pull(call, req)
-		cancel()
+		var first atomic.Pointer[time.Time] // before that, the leader had nothing to say
+		first.Store(new(time.Now()))
+		resp, err := r.leader.Pull(httptrace.WithClientTrace(r.patient(ctx), &httptrace.ClientTrace{GotFirstResponseByte: func() { first.Store(new(time.Now())) }}), req)
+		bytes := proto.Size(resp)
+		got = cmp.Or(resp.GetSerial(), got)
 		r.deliver(resp)
-		if err == nil {
-			failures = 0
-			continue
-		}
-		failures++
-		if failures == 20 {
+		if s.ended(ctx, bytes, *first.Load(), err); s.failures == 20 && line == 1 {
 			r.node.Log.Warn("no leader answers; pilots carry on with what they have", "err", err)
 		}
-		if err := dial.Pause(ctx, failures, longestPause); err != nil {
-			return err
-		}
 	}
+	return ctx.Err()
 }
 
 // deliver takes the result of a pull, which is nil if it failed.
 func (r *relay) deliver(resp *api.PullResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if resp == nil {
-		r.generation = 0 // answers may have been lost, so the next success pushes everything again
+	if r.led = resp != nil; !r.led {
 		signal(r.handed.noLeader)
 		return
 	}
@@ -252,7 +242,7 @@ func (r *relay) deliver(resp *api.PullResponse) {
 	if resp.Generation != r.generation || wasSilent {
 		r.generation = resp.Generation
 		for _, p := range r.polls {
-			if p.alone() {
+			if r.unheard[p.incarnation()] = p.came; p.alone() {
 				r.answer(p, &api.SyncResponse{})
 			}
 			r.enqueue(p)

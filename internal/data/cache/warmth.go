@@ -91,7 +91,7 @@ func (c *Cache) takeOrders(ctx context.Context) error {
 		hold := c.node.Directory().Lease() / 3
 		req.HoldS = hold.Seconds()
 		asked := time.Now()
-		orders := persist(ctx, c, hold, leader.Orders, req)
+		orders := persist(dial.OnLine(ctx, 1), c, hold, leader.Orders, req) // they may be long, and Tell keeps the cache in use
 		if orders == nil {
 			return nil
 		}
@@ -116,9 +116,7 @@ func (c *Cache) takeOrders(ctx context.Context) error {
 // persist repeats a call until it succeeds. It returns nil only when ctx has ended.
 func persist[Req, Resp any](ctx context.Context, c *Cache, hold time.Duration, call func(context.Context, *Req) (*Resp, error), req *Req) *Resp {
 	for failures := 1; ; failures++ {
-		callCtx, cancel := context.WithTimeout(ctx, hold+callTimeout)
-		resp, err := call(callCtx, req)
-		cancel()
+		resp, err := call(dial.WithPatience(ctx, hold+callTimeout), req)
 		if err == nil {
 			return resp
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,7 +19,7 @@ const (
 	MatchmakerURL = "https://matchmaker.tess"
 	// LeaderHeader carries the leader's address on a response that a follower forwarded.
 	LeaderHeader = "Tess-Leader"
-	// MatchmakerSilence is how long a matchmaker may ignore pings before its callers turn to another.
+	// MatchmakerSilence is how long a matchmaker that is pinged may send nothing before its callers turn to another.
 	// An election is over by then.
 	MatchmakerSilence = 1800 * time.Millisecond
 
@@ -34,12 +35,21 @@ const (
 // Calls share one dial to a member, and a slow dial is left to finish while the next member is tried. Where
 // everything is slow, dials that were given up and made again for each call would keep each other from finishing.
 func (d *Dialer) Matchmakers(addresses func() []string) http.RoundTripper {
-	t := d.Control(api.Role_ROLE_MATCHMAKER, MatchmakerSilence)
-	t.DialContext, t.TLSHandshakeTimeout = d.DialContext, 0
-	t.IdleConnTimeout = 10 * time.Second // an idle connection is pinged, which a crowd would make costly
-	return newFailover(addresses, func(ctx context.Context, address string) (connection, error) {
-		return t.NewClientConn(ctx, "https", address)
-	})
+	connect := func(ctx context.Context, address string) (connection, error) {
+		t, raw := d.Control(api.Role_ROLE_MATCHMAKER, MatchmakerSilence), new(watched)
+		t.TLSHandshakeTimeout, t.HTTP2.PingTimeout = 0, time.Hour
+		t.IdleConnTimeout = 10 * time.Second // an idle connection is pinged, which a crowd would make costly
+		t.DialContext = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+			raw.Conn, err = d.DialContext(ctx, network, address)
+			return raw, err
+		}
+		conn, err := t.NewClientConn(ctx, "https", address)
+		if err == nil {
+			raw.watch(MatchmakerSilence)
+		}
+		return conn, err
+	}
+	return &lines{open: func() http.RoundTripper { return newFailover(addresses, connect) }}
 }
 
 type connection interface {
@@ -95,7 +105,7 @@ func (f *failover) RoundTrip(r *http.Request) (*http.Response, error) {
 			f.follow(addresses, l.address, resp)
 			return resp, nil
 		}
-		if ended := r.Context().Err(); ended != nil {
+		if ended := context.Cause(r.Context()); ended != nil {
 			if errors.Is(ended, context.DeadlineExceeded) && time.Since(began) > MatchmakerSilence {
 				f.leave(addresses, l.address)
 			}
