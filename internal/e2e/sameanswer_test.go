@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/syntax/units"
 )
@@ -132,8 +131,6 @@ func compareAnswers(t *testing.T, g *gridtest.Grid, ids, plain []string) {
 func TestHandoutsChangeNoAnswer(t *testing.T) {
 	t.Parallel()
 	g, cut := startCuttable(t, 1)
-	// The default policy lets a small task's job go first now and then, and stocks no such job (bug 4981). Here every job must be handed out.
-	depot{Grid: g, t: t}.amend(func(l *api.Layout) { l.Settings.Policy = "warm-first" })
 	tasks, ts := seededTasks(t, g), newTurnstile(t)
 	plain := submitEach(g, tasks)
 	for _, id := range plain { // only jobs whose inputs are in the region are stocked

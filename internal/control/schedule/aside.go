@@ -10,6 +10,8 @@ import (
 
 // A region that is away is taken to be working through its stock, and on the attempts that it had. Those jobs leave the window, so
 // that no link or slot is spent on them, and come back only as the other regions run out of work, or when they would end the night.
+// A small task is never set aside: somebody waits for it, and running it twice costs little. Unlike its place in the order, its size
+// is known to every leader.
 
 // graceLeases is how long none comes back.
 const graceLeases = 5
@@ -59,7 +61,7 @@ func (ss *Stocks) enter(t *state.Task, unit Job) {
 		return
 	}
 	st := ss.of(s.state.Region(unit.Region))
-	if ss.awaited(st) && (unit.Untried || !t.Small()) {
+	if ss.awaited(st) && !t.Small() {
 		a := ss.setAside(st, s.boundJob(t.Task, unit, func(*state.Job) {}))
 		if !unit.Untried {
 			a.unit = new(unit)
@@ -129,9 +131,12 @@ func (ss *Stocks) clear() (more bool) {
 			if n == 4*sliceSize {
 				return true
 			}
-			j := st.jobs[len(st.jobs)-1].job
-			ss.s.drop(j)
-			ss.setAside(st, j)
+			if j := st.jobs[len(st.jobs)-1].job; j.Task.Small() {
+				ss.remove(j)
+			} else {
+				ss.s.drop(j)
+				ss.setAside(st, j)
+			}
 		}
 	}
 	return false

@@ -118,7 +118,7 @@ func (ss *Stocks) consider(j *state.Job) {
 	g, u := ss.s.state, j.Task.Owner
 	ss.note(j)
 	ss.owed, ss.paid = max(0, ss.owed-(g.Now-ss.paid)*stockRate), g.Now
-	if !j.Untried || j.Express || g.Now-j.Entered < g.Config.Lease/4 || ss.owed > stockBurst || j.Stock == nil && u.Stocked >= g.MostRunning(u)-u.Running {
+	if !j.Untried || g.Now-j.Entered < g.Config.Lease/4 || ss.owed > stockBurst || j.Stock == nil && u.Stocked >= g.MostRunning(u)-u.Running {
 		return
 	}
 	if float64(j.Length)*stockPerCore < graceLeases*g.Config.Lease { // their tickets would cost the leader a tenth of its speed, and last only moments

@@ -3,8 +3,6 @@ package schedule
 import (
 	"slices"
 	"testing"
-
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func untried(n int, files ...uint64) []Job {
@@ -116,6 +114,36 @@ func TestAJobThatGoesFirstIsStockedWhileItWaits(t *testing.T) {
 	if len(g.state.Window) != 1 || !g.state.Window[0].Express {
 		t.Fatal("the last job should be waiting, and go first")
 	}
-	all := slices.Concat(g.Stocks().List("a"), g.Stocks().List("b"))
-	bugtest.Shows(t, !slices.Contains(all, JobID{Task: task}), "4981: a region with no leader runs every job but the most urgent", all)
+	if all := slices.Concat(g.Stocks().List("a"), g.Stocks().List("b")); !slices.Equal(all, []JobID{{Task: task}}) {
+		t.Errorf("the stocks have %v", all)
+	}
+}
+
+func TestASmallTaskDoesNotWaitForTheRegionThatHasItInStock(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		g, a, b := stockedRig(t)
+		g.submit(Task{User: "u"}, untried(2, 1)...)
+		g.match()
+		jobs, away := untried(1, 1), "a"
+		if newLeader {
+			jobs[0].Region = away
+			g.Stocks().SetAway(away, true)
+		}
+		urgent := g.submit(Task{User: "v"}, jobs...)
+		if g.letPass(2); len(g.Stocks().List("b")) > 0 && !newLeader {
+			a, away = b, "b"
+		} else if len(g.Stocks().List("a")) == 0 && !newLeader {
+			t.Fatal("the job is in no stock")
+		}
+		g.RemovePilot(a)
+		g.Stocks().SetAway(away, true)
+		g.submit(Task{User: "later"}, untried(60, 1)...)
+		g.letPass(1)
+		for len(g.running) > 0 {
+			g.finish(1000)
+		}
+		if next := g.letPass(1); len(next) == 0 || next[0].ID.Task != urgent {
+			t.Errorf("with a new leader %v, the other region went on with %v", newLeader, next)
+		}
+	}
 }
