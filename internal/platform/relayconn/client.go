@@ -87,6 +87,15 @@ func (c *Client) Start(address, session string, req *api.SyncRequest, done Done)
 	}
 }
 
+// Answers reports whether a relay takes the session. It makes no call, so the pilot's own are not disturbed.
+func (c *Client) Answers(ctx context.Context, address, session string) bool {
+	conn, err := c.open(ctx, address, session)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
 // Close ends the connections that are open, and fails their calls.
 func (c *Client) Close() {
 	c.mu.Lock()

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/maphash"
 	"net/http"
 	"slices"
 	"sync"
@@ -27,12 +27,14 @@ type uplink struct {
 	toGrid       *http.Client
 	relayConns   *relayconn.Client
 	paces        *liveness.Judge
+	seed         maphash.Seed // picks its own relay
 
 	mu       sync.Mutex
 	session  string
 	dir      *api.Directory
 	entered  time.Time
-	address  string // of the relay in use
+	address  string    // of the relay in use
+	left     time.Time // when it last gave up on one
 	lateness int
 }
 
@@ -49,7 +51,7 @@ func newUplink(cfg Config) (*uplink, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &uplink{dialer: dialer, name: cfg.Name, relayConns: relayconn.NewClient(dialer, relayconn.Silence)}
+	u := &uplink{dialer: dialer, name: cfg.Name, seed: maphash.MakeSeed(), relayConns: relayconn.NewClient(dialer, relayconn.Silence)}
 	u.paces = liveness.NewJudge(u.relayRule)
 	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
 		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
@@ -166,15 +168,12 @@ func (u *uplink) noteLateness(change int) {
 	u.lateness = min(max(u.lateness+change, 0), 3)
 }
 
-// choose returns the relay in use, picking one at random if there is none.
+// choose returns the relay in use, which at first is its own.
 func (u *uplink) choose() (address string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if addresses := u.relays(); !slices.Contains(addresses, u.address) {
-		if len(addresses) == 0 {
-			return ""
-		}
-		u.address = addresses[rand.IntN(len(addresses))]
+		u.address = u.own()
 	}
 	return u.address
 }
@@ -184,7 +183,7 @@ func (u *uplink) abandon(address string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if addresses := u.relays(); address == u.address && len(addresses) > 0 {
-		u.address = addresses[(slices.Index(addresses, address)+1)%len(addresses)]
+		u.address, u.left = addresses[(slices.Index(addresses, address)+1)%len(addresses)], time.Now()
 	}
 }
 
