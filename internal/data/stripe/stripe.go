@@ -52,12 +52,14 @@ type splitter struct {
 	err    error // io.EOF once the last frame has been dealt
 
 	failure atomic.Pointer[error] // of the source
+	dealt   atomic.Bool           // err is set
 }
 
 // deal fills buf with the next frames.
 func (s *splitter) deal(buf []byte) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer func() { s.dealt.Store(s.err != nil) }()
 	for n := 0; n < len(buf); {
 		frame, err := s.frame(buf[n : n+frameHeader+frameData])
 		if n += len(frame); err != nil || len(frame) < frameHeader+frameData {
@@ -94,12 +96,13 @@ func (s *splitter) frame(buf []byte) ([]byte, error) {
 type lane struct {
 	from            *splitter
 	conn            *dial.Batched // or nil
+	turn            func()        // waits until it may take more
 	buf, rest, wire []byte
 }
 
 func (s *splitter) lane(run int, conn *dial.Batched) *lane {
 	size := run * (frameHeader + frameData)
-	return &lane{from: s, conn: conn, buf: make([]byte, size), wire: make([]byte, size+size/64)}
+	return &lane{from: s, conn: conn, turn: func() {}, buf: make([]byte, size), wire: make([]byte, size+size/64)}
 }
 
 // Read relies on its caller having written all that it read before.
@@ -110,6 +113,7 @@ func (l *lane) Read(p []byte) (n int, err error) {
 				return 0, err
 			}
 		}
+		l.turn()
 		if l.rest, err = l.from.deal(l.buf); err != nil {
 			return 0, err
 		}

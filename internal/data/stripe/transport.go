@@ -196,6 +196,7 @@ type upload struct {
 	striped  atomic.Bool
 	handOver func() // the request has sent all that it will
 	handed   chan struct{}
+	pacer    pacer
 }
 
 func (t *Transport) upload(r *http.Request, lanes, run int) (*http.Response, error) {
@@ -214,6 +215,7 @@ func (t *Transport) upload(r *http.Request, lanes, run int) (*http.Response, err
 
 	over := make(chan struct{})
 	defer close(over)
+	u.pacer.ended = func() bool { return closed(over) || u.frames.dealt.Load() }
 	laneCtx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	for range lanes {
 		go func() {
@@ -303,6 +305,7 @@ func (l *uploadLane) Read(p []byte) (int, error) {
 			return 0, io.EOF
 		}
 		l.frames = u.frames.lane(u.run, l.conn.Load())
+		l.frames.turn = u.pacer.join(queueDelay(l.conn.Load()))
 	}
 	return l.frames.Read(p)
 }
