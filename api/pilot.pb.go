@@ -3185,7 +3185,10 @@ type PullRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RelaySession  string                 `protobuf:"bytes,1,opt,name=relay_session,json=relaySession,proto3" json:"relay_session,omitempty"`
 	HoldS         float64                `protobuf:"fixed64,2,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,json=reign,proto3" json:"generation,omitempty"` // the one that the relay knows; a leader of another answers at once
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,json=reign,proto3" json:"generation,omitempty"`  // the one that the relay knows; a leader of another answers at once
+	Line          uint32                 `protobuf:"varint,4,opt,name=line,proto3" json:"line,omitempty"`                         // from 1 on: a relay has one pull at a time on each. Release 0.8 has none, and does not vouch.
+	Got           uint64                 `protobuf:"fixed64,5,opt,name=got,proto3" json:"got,omitempty"`                          // the last serial that came on this line. If the leader has sent another, it answers those pilots again.
+	MaxBytes      int64                  `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // if set, the answers end with the binding that passes this size
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3241,17 +3244,161 @@ func (x *PullRequest) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *PullRequest) GetLine() uint32 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *PullRequest) GetGot() uint64 {
+	if x != nil {
+		return x.Got
+	}
+	return 0
+}
+
+func (x *PullRequest) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type AliveRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RelaySession string                 `protobuf:"bytes,1,opt,name=relay_session,json=relaySession,proto3" json:"relay_session,omitempty"`
+	Incarnations []uint64               `protobuf:"fixed64,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	AgoMs        []uint32               `protobuf:"varint,3,rep,packed,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"` // when each last called
+	// The last response, if the leader has now been told of every pilot that had called when that arrived.
+	CompleteTo    *AliveResponse `protobuf:"bytes,4,opt,name=complete_to,json=completeTo,proto3" json:"complete_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AliveRequest) Reset() {
+	*x = AliveRequest{}
+	mi := &file_api_pilot_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AliveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AliveRequest) ProtoMessage() {}
+
+func (x *AliveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AliveRequest.ProtoReflect.Descriptor instead.
+func (*AliveRequest) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *AliveRequest) GetRelaySession() string {
+	if x != nil {
+		return x.RelaySession
+	}
+	return ""
+}
+
+func (x *AliveRequest) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *AliveRequest) GetAgoMs() []uint32 {
+	if x != nil {
+		return x.AgoMs
+	}
+	return nil
+}
+
+func (x *AliveRequest) GetCompleteTo() *AliveResponse {
+	if x != nil {
+		return x.CompleteTo
+	}
+	return nil
+}
+
+// AliveResponse is a reading of the leader's clock.
+type AliveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	NowS          float64                `protobuf:"fixed64,2,opt,name=now_s,json=nowS,proto3" json:"now_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AliveResponse) Reset() {
+	*x = AliveResponse{}
+	mi := &file_api_pilot_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AliveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AliveResponse) ProtoMessage() {}
+
+func (x *AliveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AliveResponse.ProtoReflect.Descriptor instead.
+func (*AliveResponse) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *AliveResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *AliveResponse) GetNowS() float64 {
+	if x != nil {
+		return x.NowS
+	}
+	return 0
+}
+
 type PullResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,json=reign,proto3" json:"generation,omitempty"` // when it changes, the relay pushes every request it holds again
 	Answers       []*Answer              `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
+	Serial        uint64                 `protobuf:"fixed64,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[32]
+	mi := &file_api_pilot_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3410,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[32]
+	mi := &file_api_pilot_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3423,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{32}
+	return file_api_pilot_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -3293,6 +3440,13 @@ func (x *PullResponse) GetAnswers() []*Answer {
 	return nil
 }
 
+func (x *PullResponse) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -3303,7 +3457,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[33]
+	mi := &file_api_pilot_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3469,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[33]
+	mi := &file_api_pilot_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3482,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{33}
+	return file_api_pilot_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -3358,7 +3512,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[34]
+	mi := &file_api_pilot_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3524,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[34]
+	mi := &file_api_pilot_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3537,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{34}
+	return file_api_pilot_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -3419,7 +3573,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[35]
+	mi := &file_api_pilot_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3585,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[35]
+	mi := &file_api_pilot_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3598,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{35}
+	return file_api_pilot_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -3774,16 +3928,31 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x03Ask\x12%\n" +
 	"\x05pilot\x18\x01 \x01(\v2\x0f.tess.v1.ClaimsR\x05pilot\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tess.v1.SyncRequestR\arequest\"\x0e\n" +
-	"\fPushResponse\"d\n" +
+	"\fPushResponse\"\xa7\x01\n" +
 	"\vPullRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12\x15\n" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\x12\x19\n" +
 	"\n" +
-	"generation\x18\x03 \x01(\x04R\x05reign\"T\n" +
+	"generation\x18\x03 \x01(\x04R\x05reign\x12\x12\n" +
+	"\x04line\x18\x04 \x01(\rR\x04line\x12\x10\n" +
+	"\x03got\x18\x05 \x01(\x06R\x03got\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\x03R\bmaxBytes\"\xa7\x01\n" +
+	"\fAliveRequest\x12#\n" +
+	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12\"\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\x12\x15\n" +
+	"\x06ago_ms\x18\x03 \x03(\rR\x05agoMs\x127\n" +
+	"\vcomplete_to\x18\x04 \x01(\v2\x16.tess.v1.AliveResponseR\n" +
+	"completeTo\"D\n" +
+	"\rAliveResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x13\n" +
+	"\x05now_s\x18\x02 \x01(\x01R\x04nowS\"l\n" +
 	"\fPullResponse\x12\x19\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\x05reign\x12)\n" +
-	"\aanswers\x18\x02 \x03(\v2\x0f.tess.v1.AnswerR\aanswers\"]\n" +
+	"\aanswers\x18\x02 \x03(\v2\x0f.tess.v1.AnswerR\aanswers\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x06R\x06serial\"]\n" +
 	"\x06Answer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\bresponse\x18\x02 \x01(\v2\x15.tess.v1.SyncResponseR\bresponse\"d\n" +
@@ -3842,10 +4011,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05Fault\x12\x15\n" +
 	"\x11FAULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFAULT_MACHINE\x10\x01\x12\x15\n" +
-	"\x11FAULT_UNEXPLAINED\x10\x022t\n" +
+	"\x11FAULT_UNEXPLAINED\x10\x022\xac\x01\n" +
 	"\bDispatch\x123\n" +
 	"\x04Push\x12\x14.tess.v1.PushRequest\x1a\x15.tess.v1.PushResponse\x123\n" +
-	"\x04Pull\x12\x14.tess.v1.PullRequest\x1a\x15.tess.v1.PullResponseB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x04Pull\x12\x14.tess.v1.PullRequest\x1a\x15.tess.v1.PullResponse\x126\n" +
+	"\x05Alive\x12\x15.tess.v1.AliveRequest\x1a\x16.tess.v1.AliveResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_pilot_proto_rawDescOnce sync.Once
@@ -3860,154 +4030,159 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_pilot_proto_goTypes = []any{
-	(Trouble)(0),         // 0: tess.v1.Trouble
-	(Outcome)(0),         // 1: tess.v1.Outcome
-	(Cause)(0),           // 2: tess.v1.Cause
-	(Fault)(0),           // 3: tess.v1.Fault
-	(Held_Phase)(0),      // 4: tess.v1.Held.Phase
-	(*Machine)(nil),      // 5: tess.v1.Machine
-	(*SyncRequest)(nil),  // 6: tess.v1.SyncRequest
-	(*Local)(nil),        // 7: tess.v1.Local
-	(*Parked)(nil),       // 8: tess.v1.Parked
-	(*Lesson)(nil),       // 9: tess.v1.Lesson
-	(*Held)(nil),         // 10: tess.v1.Held
-	(*Pace)(nil),         // 11: tess.v1.Pace
-	(*Usage)(nil),        // 12: tess.v1.Usage
-	(*Report)(nil),       // 13: tess.v1.Report
-	(*Skipped)(nil),      // 14: tess.v1.Skipped
-	(*Part)(nil),         // 15: tess.v1.Part
-	(*Piece)(nil),        // 16: tess.v1.Piece
-	(*Nodes)(nil),        // 17: tess.v1.Nodes
-	(*Trim)(nil),         // 18: tess.v1.Trim
-	(*SyncResponse)(nil), // 19: tess.v1.SyncResponse
-	(*Binding)(nil),      // 20: tess.v1.Binding
-	(*Reuse)(nil),        // 21: tess.v1.Reuse
-	(*Offer)(nil),        // 22: tess.v1.Offer
-	(*Reused)(nil),       // 23: tess.v1.Reused
-	(*SameSteps)(nil),    // 24: tess.v1.SameSteps
-	(*Seeds)(nil),        // 25: tess.v1.Seeds
-	(*NamedInputs)(nil),  // 26: tess.v1.NamedInputs
-	(*Race)(nil),         // 27: tess.v1.Race
-	(*Confirmed)(nil),    // 28: tess.v1.Confirmed
-	(*StepRange)(nil),    // 29: tess.v1.StepRange
-	(*Shown)(nil),        // 30: tess.v1.Shown
-	(*Resume)(nil),       // 31: tess.v1.Resume
-	(*PushRequest)(nil),  // 32: tess.v1.PushRequest
-	(*Hangup)(nil),       // 33: tess.v1.Hangup
-	(*Ask)(nil),          // 34: tess.v1.Ask
-	(*PushResponse)(nil), // 35: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 36: tess.v1.PullRequest
-	(*PullResponse)(nil), // 37: tess.v1.PullResponse
-	(*Answer)(nil),       // 38: tess.v1.Answer
-	(*LineCall)(nil),     // 39: tess.v1.LineCall
-	(*LineReply)(nil),    // 40: tess.v1.LineReply
-	nil,                  // 41: tess.v1.Piece.CachesEntry
-	nil,                  // 42: tess.v1.Binding.LabelsEntry
-	nil,                  // 43: tess.v1.Binding.MetaEntry
-	nil,                  // 44: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 45: tess.v1.Resources
-	(*Peeked)(nil),       // 46: tess.v1.Peeked
-	(*AttemptID)(nil),    // 47: tess.v1.AttemptID
-	(*Selection)(nil),    // 48: tess.v1.Selection
-	(*Stored)(nil),       // 49: tess.v1.Stored
-	(*Node)(nil),         // 50: tess.v1.Node
-	(*Directory)(nil),    // 51: tess.v1.Directory
-	(*Peek)(nil),         // 52: tess.v1.Peek
-	(*Program)(nil),      // 53: tess.v1.Program
-	(*Needs)(nil),        // 54: tess.v1.Needs
-	(*Input)(nil),        // 55: tess.v1.Input
-	(*Claims)(nil),       // 56: tess.v1.Claims
+	(Trouble)(0),          // 0: tess.v1.Trouble
+	(Outcome)(0),          // 1: tess.v1.Outcome
+	(Cause)(0),            // 2: tess.v1.Cause
+	(Fault)(0),            // 3: tess.v1.Fault
+	(Held_Phase)(0),       // 4: tess.v1.Held.Phase
+	(*Machine)(nil),       // 5: tess.v1.Machine
+	(*SyncRequest)(nil),   // 6: tess.v1.SyncRequest
+	(*Local)(nil),         // 7: tess.v1.Local
+	(*Parked)(nil),        // 8: tess.v1.Parked
+	(*Lesson)(nil),        // 9: tess.v1.Lesson
+	(*Held)(nil),          // 10: tess.v1.Held
+	(*Pace)(nil),          // 11: tess.v1.Pace
+	(*Usage)(nil),         // 12: tess.v1.Usage
+	(*Report)(nil),        // 13: tess.v1.Report
+	(*Skipped)(nil),       // 14: tess.v1.Skipped
+	(*Part)(nil),          // 15: tess.v1.Part
+	(*Piece)(nil),         // 16: tess.v1.Piece
+	(*Nodes)(nil),         // 17: tess.v1.Nodes
+	(*Trim)(nil),          // 18: tess.v1.Trim
+	(*SyncResponse)(nil),  // 19: tess.v1.SyncResponse
+	(*Binding)(nil),       // 20: tess.v1.Binding
+	(*Reuse)(nil),         // 21: tess.v1.Reuse
+	(*Offer)(nil),         // 22: tess.v1.Offer
+	(*Reused)(nil),        // 23: tess.v1.Reused
+	(*SameSteps)(nil),     // 24: tess.v1.SameSteps
+	(*Seeds)(nil),         // 25: tess.v1.Seeds
+	(*NamedInputs)(nil),   // 26: tess.v1.NamedInputs
+	(*Race)(nil),          // 27: tess.v1.Race
+	(*Confirmed)(nil),     // 28: tess.v1.Confirmed
+	(*StepRange)(nil),     // 29: tess.v1.StepRange
+	(*Shown)(nil),         // 30: tess.v1.Shown
+	(*Resume)(nil),        // 31: tess.v1.Resume
+	(*PushRequest)(nil),   // 32: tess.v1.PushRequest
+	(*Hangup)(nil),        // 33: tess.v1.Hangup
+	(*Ask)(nil),           // 34: tess.v1.Ask
+	(*PushResponse)(nil),  // 35: tess.v1.PushResponse
+	(*PullRequest)(nil),   // 36: tess.v1.PullRequest
+	(*AliveRequest)(nil),  // 37: tess.v1.AliveRequest
+	(*AliveResponse)(nil), // 38: tess.v1.AliveResponse
+	(*PullResponse)(nil),  // 39: tess.v1.PullResponse
+	(*Answer)(nil),        // 40: tess.v1.Answer
+	(*LineCall)(nil),      // 41: tess.v1.LineCall
+	(*LineReply)(nil),     // 42: tess.v1.LineReply
+	nil,                   // 43: tess.v1.Piece.CachesEntry
+	nil,                   // 44: tess.v1.Binding.LabelsEntry
+	nil,                   // 45: tess.v1.Binding.MetaEntry
+	nil,                   // 46: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),     // 47: tess.v1.Resources
+	(*Peeked)(nil),        // 48: tess.v1.Peeked
+	(*AttemptID)(nil),     // 49: tess.v1.AttemptID
+	(*Selection)(nil),     // 50: tess.v1.Selection
+	(*Stored)(nil),        // 51: tess.v1.Stored
+	(*Node)(nil),          // 52: tess.v1.Node
+	(*Directory)(nil),     // 53: tess.v1.Directory
+	(*Peek)(nil),          // 54: tess.v1.Peek
+	(*Program)(nil),       // 55: tess.v1.Program
+	(*Needs)(nil),         // 56: tess.v1.Needs
+	(*Input)(nil),         // 57: tess.v1.Input
+	(*Claims)(nil),        // 58: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	45, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	47, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	10, // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	13, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	46, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	48, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
 	9,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
 	7,  // 7: tess.v1.SyncRequest.local:type_name -> tess.v1.Local
 	13, // 8: tess.v1.Local.entrusted:type_name -> tess.v1.Report
-	45, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
-	47, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
-	48, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
-	47, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	47, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
+	49, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
+	50, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
+	49, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	4,  // 13: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	12, // 14: tess.v1.Held.usage:type_name -> tess.v1.Usage
 	11, // 15: tess.v1.Held.pace:type_name -> tess.v1.Pace
 	23, // 16: tess.v1.Usage.reused:type_name -> tess.v1.Reused
 	29, // 17: tess.v1.Usage.failed_run:type_name -> tess.v1.StepRange
-	47, // 18: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	49, // 18: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	1,  // 19: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
 	2,  // 20: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	49, // 21: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	51, // 21: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	12, // 22: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	8,  // 23: tess.v1.Report.parked:type_name -> tess.v1.Parked
 	3,  // 24: tess.v1.Report.fault:type_name -> tess.v1.Fault
 	15, // 25: tess.v1.Report.part:type_name -> tess.v1.Part
 	14, // 26: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	41, // 27: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	43, // 27: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
 	15, // 28: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	50, // 29: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	47, // 30: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	52, // 29: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	49, // 30: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
 	20, // 31: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	47, // 32: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	47, // 33: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	47, // 34: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	51, // 35: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	47, // 36: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	52, // 37: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	49, // 32: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	49, // 33: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	49, // 34: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	53, // 35: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	49, // 36: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	54, // 37: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
 	18, // 38: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	47, // 39: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
+	49, // 39: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
 	20, // 40: tess.v1.SyncResponse.handouts:type_name -> tess.v1.Binding
-	47, // 41: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	53, // 42: tess.v1.Binding.program:type_name -> tess.v1.Program
-	54, // 43: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	55, // 44: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	55, // 45: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	49, // 41: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	55, // 42: tess.v1.Binding.program:type_name -> tess.v1.Program
+	56, // 43: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	57, // 44: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	57, // 45: tess.v1.Binding.bundle:type_name -> tess.v1.Input
 	31, // 46: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	42, // 47: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	55, // 48: tess.v1.Binding.image:type_name -> tess.v1.Input
+	44, // 47: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	57, // 48: tess.v1.Binding.image:type_name -> tess.v1.Input
 	30, // 49: tess.v1.Binding.software:type_name -> tess.v1.Shown
 	16, // 50: tess.v1.Binding.piece:type_name -> tess.v1.Piece
 	28, // 51: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	48, // 52: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
+	50, // 52: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
 	31, // 53: tess.v1.Binding.fork:type_name -> tess.v1.Resume
 	27, // 54: tess.v1.Binding.race:type_name -> tess.v1.Race
 	21, // 55: tess.v1.Binding.reuse:type_name -> tess.v1.Reuse
-	43, // 56: tess.v1.Binding.meta:type_name -> tess.v1.Binding.MetaEntry
+	45, // 56: tess.v1.Binding.meta:type_name -> tess.v1.Binding.MetaEntry
 	25, // 57: tess.v1.Binding.seeds:type_name -> tess.v1.Seeds
 	26, // 58: tess.v1.Binding.with:type_name -> tess.v1.NamedInputs
 	26, // 59: tess.v1.Binding.friends:type_name -> tess.v1.NamedInputs
 	22, // 60: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
 	23, // 61: tess.v1.Offer.work:type_name -> tess.v1.Reused
-	49, // 62: tess.v1.Offer.stored:type_name -> tess.v1.Stored
+	51, // 62: tess.v1.Offer.stored:type_name -> tess.v1.Stored
 	24, // 63: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
-	55, // 64: tess.v1.NamedInputs.inputs:type_name -> tess.v1.Input
+	57, // 64: tess.v1.NamedInputs.inputs:type_name -> tess.v1.Input
 	29, // 65: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	55, // 66: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	44, // 67: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	50, // 68: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	57, // 66: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	46, // 67: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	52, // 68: tess.v1.Resume.caches:type_name -> tess.v1.Node
 	34, // 69: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
 	33, // 70: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	56, // 71: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	58, // 71: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
 	6,  // 72: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	38, // 73: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	19, // 74: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 75: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	19, // 76: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	17, // 77: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	32, // 78: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	36, // 79: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	35, // 80: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	37, // 81: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	80, // [80:82] is the sub-list for method output_type
-	78, // [78:80] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	38, // 73: tess.v1.AliveRequest.complete_to:type_name -> tess.v1.AliveResponse
+	40, // 74: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	19, // 75: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 76: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	19, // 77: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	17, // 78: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	32, // 79: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	36, // 80: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	37, // 81: tess.v1.Dispatch.Alive:input_type -> tess.v1.AliveRequest
+	35, // 82: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	39, // 83: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	38, // 84: tess.v1.Dispatch.Alive:output_type -> tess.v1.AliveResponse
+	82, // [82:85] is the sub-list for method output_type
+	79, // [79:82] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -4027,7 +4202,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
