@@ -25,16 +25,13 @@ const (
 
 // ReadRequest asks for count blocks of 16 KiB, from block first.
 type ReadRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Input *Input                 `protobuf:"bytes,1,opt,name=input,proto3" json:"input,omitempty"` // from another cache, the capability is that cache's own token
-	First int64                  `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`
-	Count int64                  `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
-	// The blocks of 64 KiB that cover them. Release 0.6 knows only these.
-	WideFirst     int64  `protobuf:"varint,2,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
-	WideCount     int64  `protobuf:"varint,3,opt,name=wide_count,json=wideCount,proto3" json:"wide_count,omitempty"`
-	BeatMs        uint32 `protobuf:"varint,4,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`       // how often to show that the cache is alive while it waits for a block
-	MayRefer      bool   `protobuf:"varint,5,opt,name=may_refer,json=mayRefer,proto3" json:"may_refer,omitempty"` // the reader has other caches that it could ask
-	View          uint64 `protobuf:"varint,6,opt,name=view,proto3" json:"view,omitempty"`                         // from a cache that takes this one for the owner: stands for its list of members
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Input         *Input                 `protobuf:"bytes,1,opt,name=input,proto3" json:"input,omitempty"` // from another cache, the capability is that cache's own token
+	First         int64                  `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`
+	Count         int64                  `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	BeatMs        uint32                 `protobuf:"varint,4,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`       // how often to show that the cache is alive while it waits for a block
+	MayRefer      bool                   `protobuf:"varint,5,opt,name=may_refer,json=mayRefer,proto3" json:"may_refer,omitempty"` // the reader has other caches that it could ask
+	View          uint64                 `protobuf:"varint,6,opt,name=view,proto3" json:"view,omitempty"`                         // from a cache that takes this one for the owner: stands for its list of members
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,20 +87,6 @@ func (x *ReadRequest) GetCount() int64 {
 	return 0
 }
 
-func (x *ReadRequest) GetWideFirst() int64 {
-	if x != nil {
-		return x.WideFirst
-	}
-	return 0
-}
-
-func (x *ReadRequest) GetWideCount() int64 {
-	if x != nil {
-		return x.WideCount
-	}
-	return 0
-}
-
 func (x *ReadRequest) GetBeatMs() uint32 {
 	if x != nil {
 		return x.BeatMs
@@ -129,18 +112,14 @@ var File_api_read_proto protoreflect.FileDescriptor
 
 const file_api_read_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/read.proto\x12\atess.v1\x1a\x10api/common.proto\"\xed\x01\n" +
+	"\x0eapi/read.proto\x12\atess.v1\x1a\x10api/common.proto\"\xbb\x01\n" +
 	"\vReadRequest\x12$\n" +
 	"\x05input\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x05input\x12\x14\n" +
 	"\x05first\x18\b \x01(\x03R\x05first\x12\x14\n" +
-	"\x05count\x18\t \x01(\x03R\x05count\x12\x1d\n" +
-	"\n" +
-	"wide_first\x18\x02 \x01(\x03R\twideFirst\x12\x1d\n" +
-	"\n" +
-	"wide_count\x18\x03 \x01(\x03R\twideCount\x12\x17\n" +
+	"\x05count\x18\t \x01(\x03R\x05count\x12\x17\n" +
 	"\abeat_ms\x18\x04 \x01(\rR\x06beatMs\x12\x1b\n" +
 	"\tmay_refer\x18\x05 \x01(\bR\bmayRefer\x12\x12\n" +
-	"\x04view\x18\x06 \x01(\x04R\x04viewJ\x04\b\a\x10\bB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x04view\x18\x06 \x01(\x04R\x04viewJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\a\x10\bB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_read_proto_rawDescOnce sync.Once

@@ -8,7 +8,6 @@ import (
 	"encoding/base64"
 	"strings"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
@@ -18,18 +17,15 @@ import (
 // hiddenMark stands on both sides of the encrypted start of an origin. That is no full path, so whoever cannot open it goes by names.
 const hiddenMark = "?"
 
-// A pathKey hides one user's local folders from the others who may read a task's files. A nil one does nothing.
+// A pathKey hides one user's local folders from the others who may read a task's files.
 type pathKey struct {
 	aead   cipher.AEAD
 	hidden map[string]string // by start, so that a list of files still compresses
 }
 
-// pathKey returns the caller's, or nil under a leader of release 0.7.
 func (c *Client) pathKey(ctx context.Context) (*pathKey, error) {
 	key, err := api.NewSecretsClient(c.Connect()).GetPathKey(ctx, new(api.GetPathKeyRequest))
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	block, err := aes.NewCipher(key.GetSecret())
@@ -42,9 +38,6 @@ func (c *Client) pathKey(ctx context.Context) (*pathKey, error) {
 
 // hideAll returns copies of a bundle and of its base, if any, with their origins hidden.
 func (k *pathKey) hideAll(t *tree, base *storedTree) (*tree, *storedTree) {
-	if k == nil {
-		return t, base
-	}
 	hidden := t.clone()
 	for _, e := range hidden.entries {
 		k.hide(e.Entry)
@@ -83,7 +76,7 @@ func (k *pathKey) hide(e *filetree.Entry) {
 func (k *pathKey) revealAll(entries map[string]*filetree.Entry) {
 	for _, e := range entries {
 		parts := bytes.SplitN(e.GetOrigin(), []byte(hiddenMark), 3)
-		if k == nil || len(parts) < 3 || len(parts[0]) > 0 {
+		if len(parts) < 3 || len(parts[0]) > 0 {
 			continue
 		}
 		sealed, _ := base64.RawURLEncoding.AppendDecode(nil, parts[1]) // a damaged one does not open

@@ -106,7 +106,7 @@ func (s *shares) add(job *api.Job, steps api.Steps, found PartialJob) int {
 func (g *groupTally) addEntries(job *api.Job, steps api.Steps, found PartialJob, sample float64) {
 	sizes := job.GetInputSizes()
 	for _, run := range found.Runs {
-		if g.done.counted += float64(run.Entries); run.Of == nil && run.Entries == 0 { // a pilot of release 0.6 does not count
+		if g.done.counted += float64(run.Entries); run.Of == nil && run.Entries == 0 { // what a pilot of release 0.6 has stored has no count
 			from, to := steps.Inputs(run.First, min(run.End, steps.Count()))
 			for i := from; i < to; i++ {
 				first, end := steps.Reading(i)

@@ -35,7 +35,7 @@ func (c *Client) newPicker(ctx context.Context, task uint64, program *api.Progra
 		if err != nil {
 			return p, err
 		}
-		sizes := make([]int64, max(len(job.GetInputSizes()), len(job.GetInputs()))) // a grid of release 0.6 gives only the latter
+		sizes := make([]int64, len(job.GetInputSizes()))
 		if p.inSteps = api.KeepsSteps(program, api.StepsOf(program, job.GetArgs(), sizes).Count()); p.inSteps {
 			break
 		}

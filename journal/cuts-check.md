@@ -51,7 +51,7 @@ After the last fix, eight more grids on fresh seeds verified 14,237 jobs, 2,084 
 | After a cut of under five leases, 24 of 24 finished handouts could be thrown away. | The leader saw an adoption a turn before the log's answer, and looked for it in a request from before the cut. | The pilot has two leases from the adoption to list it. |
 | One failing site left three sound matchmakers with no leader. | [Demotion](demotion.md#silent-to-the-leader-is-not-silent) asked only whom the leader heard. | Members that another talks with stay. |
 | The replay's checker passed five planted records. | It took the grid's word that a handout had left nothing, and excused any that followed a leader's attempt. | It judges by times and regions. A replay of `long-cuts` passes both versions. |
-| Removing a relay spoils the handouts that it gave. | Their capabilities end with its token. | A [known issue](../README.md#known-issues). |
+| Removing a relay spoils the handouts that it gave. | Their capabilities end with its token. | A [known issue](../docs/known-issues.md). |
 
 The random faults showed none of these as a violation. The third was in their counts all along, among 166 handouts "dropped without a report", which we first took for harmless.
 The clean cuts had been too long to meet it. With short cuts and a rule for it, the judge objects nine times on a build without the fix.

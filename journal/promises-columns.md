@@ -57,7 +57,7 @@ Bare `--columns` gave the paths of `--stream=file`. During a stall `cat f | time
 | Spoil a run that closes a held-up file before its end | Readers open a ROOT file just for its header, so most cold jobs would run twice. Not built. |
 | **Spoil any such run that is held up, and give later attempts copies** | Chosen. The copies make sure that the job ends. With the right columns, eight cold jobs of uproot and RDataFrame behind 100 Mb/s took one attempt each and moved 9%. A reclaim now costs whole files. |
 
-With an explicit `--stream=file` or `--stream=root` that pipeline still commits a short result, as the [known issues](../README.md#known-issues) say.
+With an explicit `--stream=file` or `--stream=root` that pipeline still commits a short result, as the [known issues](../docs/known-issues.md) say.
 
 ## The upgrade threw most of a warm cache away
 

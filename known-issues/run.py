@@ -43,8 +43,8 @@ def bug(script: Path) -> str:
 
 
 def listed() -> set[str]:
-    """Return the numbers in the README's known issues."""
-    page = (HERE.parent / "README.md").read_text()
+    """Return the numbers in the list of known issues."""
+    page = (HERE.parent / "docs/known-issues.md").read_text()
     return set(re.findall(r"^\| (\d+) \|", page, re.MULTILINE))
 
 
@@ -55,7 +55,7 @@ def main() -> None:
     options = parser.parse_args()
     scripts = sorted(HERE.glob("[0-9]*"))
     if unlisted := {bug(script) for script in scripts} - listed():
-        sys.exit(f"README.md lacks {', '.join(sorted(unlisted))}")
+        sys.exit(f"docs/known-issues.md lacks {', '.join(sorted(unlisted))}")
     chosen = [script for script in scripts if bug(script) in options.bugs or not options.bugs]
     logs = Path(tempfile.mkdtemp(prefix="tess-known-issues-"))
     with ThreadPoolExecutor(options.j) as pool:

@@ -51,7 +51,7 @@ It may have at most %s in %d files.`, units.Size(api.MaxSoftwareBytes), api.MaxS
 		note(cmd, "Added %s (%s) by sending %s. Jobs see them at %s.",
 			counted(added.GetFiles(), "file"), humanBytes(added.GetBytes()), humanBytes(added.Sent), printable(added.GetPath()))
 		if other := added.GetOtherPath(); other != "" {
-			note(cmd, "They are at %s too, unless a matchmaker is of release 0.7 or before. On such a grid, give that path as --at.", printable(other))
+			note(cmd, "They are at %s too.", printable(other))
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), added.Ref())
 		return err

@@ -70,10 +70,8 @@ type Cache struct {
 	standing         standing
 	bound            *boundFiles
 	// passed is when a run was last sent through memory; nil if none has been.
-	passed atomic.Pointer[time.Time]
-	passes passes
-	// wideOnly is when a server last refused part of a wide block; nil if none has.
-	wideOnly atomic.Pointer[time.Time]
+	passed   atomic.Pointer[time.Time]
+	passes   passes
 	relogged relogged
 	formers  answers[fileAt, any]
 

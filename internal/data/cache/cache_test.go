@@ -58,23 +58,6 @@ func TestSparseReadFetchesAndStoresOnlyItsBlocks(t *testing.T) {
 	r.wantSent(0, f)
 }
 
-func TestAnOriginOfTheLastReleaseSendsEachBlockOnceToSparseReaders(t *testing.T) {
-	r := newRegion(t, longLease, 1, 1, 1<<30)
-	r.origins[0].old.Store(true)
-	f := r.add(20*block + 5)
-	var readers sync.WaitGroup
-	for i := range 40 {
-		readers.Go(func() {
-			if err := r.try(t.Context(), r.client, f, i*block/2+5, 10); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	readers.Wait()
-	r.read(f)
-	r.wantSent(0, f)
-}
-
 type misses struct {
 	io.Writer
 	bytes int64

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
@@ -22,9 +20,6 @@ const (
 	peerRun   = 4 << 20 / content.BlockSize
 	peerDepth = 4 * peerRun
 )
-
-// widenFor is how long runs are of whole wide blocks after a server has refused less.
-const widenFor = 10 * time.Minute
 
 // errDisk is what no other source would cure.
 var errDisk = disks.ErrDisk
@@ -46,7 +41,6 @@ type run struct {
 	ticket     ticket
 	passing    bool        // its blocks go to memory
 	forHash    bool        // its block is not kept, so it matters not who owns the file
-	widened    bool        // it has all that was missing of its wide blocks
 	moved      atomic.Bool // it has left a slow server, which may yet prove to have the only copy
 	// got is the block after the last that has come. It belongs to the run's goroutine.
 	got int64
@@ -112,18 +106,6 @@ func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, n
 			end = min(end, r.first)
 		}
 	}
-	refused := c.wideOnly.Load()
-	widened := refused != nil && time.Since(*refused) < widenFor
-	if widened {
-		least, most := content.Widen(entry.GetSize(), first, end)
-		if slices.ContainsFunc(c.runs[id], func(r *run) bool { return !r.widened && r.first < most && r.end > least }) {
-			return nil, errUnwidened
-		}
-		first, end = widen(entry.GetSize(), first, end, func(block int64) bool {
-			_, count := missing(block, block+1)
-			return count > 0 && !slices.ContainsFunc(c.runs[id], func(r *run) bool { return r.first <= block && block < r.end })
-		})
-	}
 	if owned {
 		id.disk.Expect(min(stride.soon, until-end) * content.BlockSize)
 	}
@@ -132,7 +114,7 @@ func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, n
 		return nil, err
 	}
 	r := &run{
-		entry: entry, capability: in.GetCapability(), want: file.Content(), first: first, end: end, got: first, next: first, widened: widened, failures: failures, passing: w.Passing(),
+		entry: entry, capability: in.GetCapability(), want: file.Content(), first: first, end: end, got: first, next: first, failures: failures, passing: w.Passing(),
 		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
 	}
 	r.launch = sync.OnceFunc(func() { close(r.launched) })
@@ -142,18 +124,6 @@ func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, n
 	c.runs[id] = append(c.runs[id], r)
 	c.filling.Go(func() { c.fill(id, r, w) })
 	return r, nil
-}
-
-// widen extends blocks [first, end) toward whole wide blocks, over those that are free.
-func widen(size, first, end int64, free func(block int64) bool) (wideFirst, wideEnd int64) {
-	least, most := content.Widen(size, first, end)
-	for first > least && free(first-1) {
-		first--
-	}
-	for end < most && free(end) {
-		end++
-	}
-	return first, end
 }
 
 // store fetches a run's blocks, and writes them a few at a time.
@@ -195,9 +165,6 @@ func (c *Cache) fill(id fileOn, r *run, w *disks.Writer) {
 	unwatch := w.Watch(func(error) { c.link.leave(&r.ticket) }) // a write that hangs must not keep its share of the link
 	err := c.store(r, w)
 	unwatch()
-	if errors.Is(err, content.ErrWideOnly) {
-		c.wideOnly.Store(new(time.Now()))
-	}
 	c.link.leave(&r.ticket)
 	w.Close()
 	r.stalled.Store(err != nil)
@@ -220,8 +187,6 @@ func (c *Cache) fill(id fileOn, r *run, w *disks.Writer) {
 	}
 	r.advance(r.next, err)
 }
-
-var errUnwidened = fmt.Errorf("%w until a run of part of the same wide block has ended", blockstore.ErrNoRoom)
 
 var errInterrupted = errors.New("wait was interrupted")
 

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -20,7 +19,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/data/content/contenttest"
 	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
@@ -61,7 +59,6 @@ type origin struct {
 	stop func()
 	// instead, if set, answers in the origin's place.
 	instead atomic.Pointer[serveFunc]
-	old     atomic.Bool // it answers as release 0.6 did
 	trickle atomic.Bool // for new connections
 	crawls  atomic.Bool
 }
@@ -98,13 +95,7 @@ func newRegionAlone(t *testing.T, leaseS float64, origins, caches int, capacity 
 			}
 			return r.honest(ctx, req, out)
 		})
-		o.node.Handle(content.Route, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-			if o.old.Load() {
-				contenttest.As06(handler).ServeHTTP(w, req)
-			} else {
-				handler.ServeHTTP(w, req)
-			}
-		}), auth.Data, api.Role_ROLE_CACHE)
+		o.node.Handle(content.Route, handler, auth.Data, api.Role_ROLE_CACHE)
 		o.stop = r.Run(o.node, func(ctx context.Context) error { return o.node.Serve(ctx) })
 		r.origins = append(r.origins, o)
 	}

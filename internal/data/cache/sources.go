@@ -53,7 +53,7 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 	if err != nil {
 		return err
 	}
-	f.File, f.Patience, f.MayWiden = r.want, c.patience(), true
+	f.File, f.Patience = r.want, c.patience()
 	for _, former := range earlier {
 		if err := c.askIfHeld(r.rest(f, former), deliver); err == nil || local(err) {
 			return err
@@ -119,7 +119,7 @@ func (c *Cache) borrow(f content.Fetch, r *run, deliver deliverFunc) error {
 
 // local reports whether err arose in this cache, so that another source would not help.
 func local(err error) bool {
-	return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) || errors.Is(err, errNotOwner) || errors.Is(err, content.ErrWideOnly)
+	return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) || errors.Is(err, errNotOwner)
 }
 
 // sources lists the servers that may have a file, best first.
@@ -204,7 +204,6 @@ func lastHope(entry *api.File, servers []*api.Node, i int) bool {
 }
 
 func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) error {
-	f.MayWiden = r.widened // or else the rest of a wide block would be fetched again
 	return c.trySources(r.entry, func(u *upstream, server *api.Node, last bool) error {
 		if u == c.stores && placement.To(server, c.node.Region) == placement.Near {
 			return c.whenReady(c.fetchNearby, u, server, f, last, r, deliver)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,8 +32,6 @@ type Fetch struct {
 	Beat time.Duration
 	// MayDelay is that of the Request.
 	MayDelay bool
-	// MayWiden lets a server of release 0.6 send whole wide blocks where only a part is wanted. Without it the error is ErrWideOnly.
-	MayWiden bool
 	// Heard, if set, is told of each heartbeat, and then that the server is Ready.
 	Heard func(State)
 }
@@ -52,16 +49,6 @@ const (
 // Do calls deliver with each block in order, once it has been verified against the File
 // passed with it. The block's memory is reused after deliver returns.
 func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, Block) error) error {
-	first, end := Widen(f.File.Size, f.First, f.First+f.Count)
-	err := f.do(ctx, client, end-first <= f.Count, deliver)
-	if f.MayWiden && errors.Is(err, ErrWideOnly) {
-		return f.do(ctx, client, true, deliver)
-	}
-	return err
-}
-
-// do makes one request, which with orWide a server of release 0.6 can answer too.
-func (f Fetch) do(ctx context.Context, client *http.Client, orWide bool, deliver func(File, Block) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := liveness.Watch(cancel, liveness.Limit{After: f.Patience, Err: liveness.ErrSilent})
@@ -69,10 +56,6 @@ func (f Fetch) do(ctx context.Context, client *http.Client, orWide bool, deliver
 
 	beat := cmp.Or(f.Beat, f.Patience/4)
 	url := fmt.Sprintf("https://%s%s%d?from=%d&blocks=%d&beat=%d&delay=%t", f.Address, pathPrefix, f.ID, f.First, f.Count, beat.Milliseconds(), f.MayDelay)
-	if orWide {
-		first, count := WideSpan(f.First, f.Count)
-		url += fmt.Sprintf("&first=%d&count=%d", first, count)
-	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -88,10 +71,6 @@ func (f Fetch) do(ctx context.Context, client *http.Client, orWide bool, deliver
 	if err := liveness.CheckName(resp, f.Name); err != nil {
 		return err
 	}
-	wide := resp.Header.Get(unitHeader) == ""
-	if wide && !orWide && resp.StatusCode == http.StatusBadRequest {
-		return ErrWideOnly
-	}
 	if resp.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(resp.Body, maxMessage)) // the status alone will do
 		return FromStatus(resp.StatusCode, strings.TrimSpace(string(message)))
@@ -100,10 +79,10 @@ func (f Fetch) do(ctx context.Context, client *http.Client, orWide bool, deliver
 	body := readers.Get().(*bufio.Reader)
 	defer readers.Put(body)
 	body.Reset(watchdog.Reader(resp.Body))
-	return f.receive(body, wide, deliver)
+	return f.receive(body, deliver)
 }
 
-func (f Fetch) receive(r io.Reader, wide bool, deliver func(File, Block) error) error {
+func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
 	var head [8 + hashSize]byte
 	if err := readFrame(r, frameFile, f.Heard, head[:]); err != nil {
 		return err
@@ -112,12 +91,9 @@ func (f Fetch) receive(r io.Reader, wide bool, deliver func(File, Block) error) 
 	if err := f.File.Admits(file); err != nil {
 		return err
 	}
-	buf, receive := buffers.Get().(*buffer), f.receiveBlocks
+	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
-	if wide {
-		receive = f.receiveWide
-	}
-	if err := receive(r, &Verifier{File: file}, buf[:], func(b Block) error { return deliver(file, b) }); err != nil {
+	if err := f.receiveBlocks(r, &Verifier{File: file}, buf[:], func(b Block) error { return deliver(file, b) }); err != nil {
 		return err
 	}
 	// Reading to the end lets the connection be used again; every block is already here.
@@ -136,21 +112,6 @@ func (f Fetch) receiveBlocks(r io.Reader, v *Verifier, buf []byte, use func(Bloc
 			return err
 		}
 		if err := use(b); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (f Fetch) receiveWide(r io.Reader, v *Verifier, buf []byte, use func(Block) error) error {
-	proof := buf[WideSize:][:WideProofLen(v.Size)]
-	first, end := Widen(v.Size, f.First, f.First+f.Count)
-	for i := first; i < end; i += WideBlocks {
-		w := Wide{i, proof, buf[:WideLen(v.Size, i)]}
-		if err := readFrame(r, frameBlock, nil, proof[:sentWideProofLen(v.Size, first, i)], w.Data); err != nil {
-			return err
-		}
-		if err := v.Split(w, f.First, f.First+f.Count, use); err != nil {
 			return err
 		}
 	}

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"example.org/tess/internal/data/content/contenttest"
-	"example.org/tess/internal/platform/liveness"
 	"lukechampine.com/blake3"
+
+	"example.org/tess/internal/platform/liveness"
 )
 
 func sample(t testing.TB, size int) ([]byte, *Tree) {
@@ -129,19 +129,9 @@ func TestFetchEveryRun(t *testing.T) {
 		for first := range Blocks(tree.Size) {
 			for end := first + 1; end <= Blocks(tree.Size); end++ {
 				want := data[first*BlockSize:][:Bytes(tree.Size, first, end)]
-				try := func(h http.Handler, mayWiden bool, want []byte, wantSent int64, wantErr error) {
-					t.Helper()
-					got, err := fetchFrom(t, Fetch{File: File{Size: tree.Size}, First: first, Count: end - first, Patience: time.Minute, MayWiden: mayWiden}, h)
-					if sent := sent.Swap(0); !errors.Is(err, wantErr) || !bytes.Equal(got, want) || sent != wantSent {
-						t.Fatalf("blocks %d to %d of %d bytes: %d bytes sent, %d delivered, %v", first, end, size, sent, len(got), err)
-					}
-				}
-				try(counting, false, want, int64(len(want)), nil)
-				from, to := Widen(tree.Size, first, end)
-				partial := to-from > end-first
-				try(contenttest.As06(counting), partial, want, Bytes(tree.Size, from, to), nil)
-				if partial {
-					try(contenttest.As06(counting), false, nil, 0, ErrWideOnly)
+				got, err := fetchFrom(t, Fetch{File: File{Size: tree.Size}, First: first, Count: end - first, Patience: time.Minute}, counting)
+				if sent := sent.Swap(0); err != nil || !bytes.Equal(got, want) || sent != int64(len(want)) {
+					t.Fatalf("blocks %d to %d of %d bytes: %d bytes sent, %d delivered, %v", first, end, size, sent, len(got), err)
 				}
 			}
 		}

@@ -18,14 +18,12 @@ import (
 //
 // answered by frames that each start with a tag byte. An error that comes before any
 // frame is sent as its HTTP status instead.
-//
-// Release 0.6 asks with first and count, in wide blocks, and is sent those. It refuses a request without them.
 const (
 	// Route is the pattern under which Handler must be mounted.
 	Route      = "GET " + pathPrefix + "{file}"
 	pathPrefix = "/v1/blocks/"
 
-	// unitHeader is on every reply, except those of release 0.6.
+	// unitHeader is on every reply, since a client of release 0.8 would otherwise expect wide blocks.
 	unitHeader = "Tess-Block-Size"
 
 	frameFile  = 'F' // size (8 bytes) and hash; once, before the blocks
@@ -53,17 +51,15 @@ type Request struct {
 	MayDelay bool
 	// HTTP carries the bearer token and any other headers.
 	HTTP *http.Request
-	// wide says that the client wants wide blocks. Count then includes those that the file's last one lacks.
-	wide bool
 }
 
 // End returns the block after the last that is asked for, of a file of the given size.
 func (r Request) End(size int64) (int64, error) {
 	end := r.First + r.Count
-	if over := end - Blocks(size); over >= WideBlocks || over > 0 && !r.wide {
+	if end > Blocks(size) {
 		return 0, fmt.Errorf("%d blocks from block %d are past the end of a file of %d bytes: %w", r.Count, r.First, size, ErrBadRequest)
 	}
-	return min(end, Blocks(size)), nil
+	return end, nil
 }
 
 // Range returns the bytes that Sender.Send needs of a file of the given size: the wide blocks that cover the request.
@@ -80,19 +76,15 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()
 		file, err1 := strconv.ParseUint(r.PathValue("file"), 10, 64)
-		from, blocks, unit := query.Get("from"), query.Get("blocks"), int64(1)
-		if from == "" {
-			from, blocks, unit = query.Get("first"), query.Get("count"), WideBlocks
-		}
 		w.Header().Set(unitHeader, strconv.Itoa(BlockSize))
-		first, err2 := strconv.ParseUint(from, 10, maxDepth+1)
-		count, err3 := strconv.ParseUint(blocks, 10, maxDepth+1)
+		first, err2 := strconv.ParseUint(query.Get("from"), 10, maxDepth+1)
+		count, err3 := strconv.ParseUint(query.Get("blocks"), 10, maxDepth+1)
 		beat, err4 := strconv.ParseUint(query.Get("beat"), 10, 32)
 		if err1 != nil || err2 != nil || err3 != nil || err4 != nil {
 			http.Error(w, "want "+pathPrefix+"FILE?from=BLOCK&blocks=COUNT&beat=MILLISECONDS, all whole numbers", http.StatusBadRequest)
 			return
 		}
-		s := &Sender{w: w, beat: frameBeat, req: Request{file, int64(first) * unit, int64(count) * unit, query.Get("delay") == "true", r, unit > 1}}
+		s := &Sender{w: w, beat: frameBeat, req: Request{file, int64(first), int64(count), query.Get("delay") == "true", r}}
 		buf := buffers.Get().(*buffer)
 		defer buffers.Put(buf)
 		s.frames = buf[:0]
@@ -110,10 +102,9 @@ type Sender struct {
 	// Pace, if set, is called with the number of the file's bytes that are about to leave, up to WideSize at a time.
 	Pace func(bytes int) error
 
-	req    Request
-	file   File
-	end    int64 // of the request, within the file
-	joined Wide  // for a client that wants wide blocks
+	req  Request
+	file File
+	end  int64 // of the request, within the file
 	// frames are gathered up to the end of a batch, since each write costs several hand-overs between goroutines.
 	frames  []byte
 	batcher Batcher
@@ -169,12 +160,6 @@ func (s *Sender) Begin(f File) (err error) {
 func (s *Sender) Block(b Block) error {
 	size, last := s.file.Size, s.batcher.Ends(b.Index) || b.Index+1 == s.end
 	proof, data := b.Proof[:sentProofLen(size, s.req.First, b.Index)], b.Data
-	if s.req.wide {
-		if !s.joined.Add(size, b) {
-			return nil
-		}
-		proof, data = s.joined.Proof[:sentWideProofLen(size, s.req.First, s.joined.Index)], s.joined.Data
-	}
 	s.frames, s.framed = append(append(append(s.frames, frameBlock), proof...), data...), s.framed+len(data)
 	if !last {
 		return nil

@@ -1,20 +1,15 @@
 package content
 
 import (
-	"errors"
 	"fmt"
 )
 
-// A wide block is four blocks, or fewer at a file's end. Trees are kept only down to these, and they were release 0.6's only unit:
-// its servers and readers send and ask for nothing smaller, and its caches stored them.
+// A wide block is four blocks, or fewer at a file's end. Trees are kept only down to these, and caches of release 0.6 stored them.
 const (
 	WideBlocks = 1 << wideLevels
 	WideSize   = WideBlocks * BlockSize
 	wideLevels = 2
 )
-
-// ErrWideOnly says that a server of release 0.6 was asked for part of a wide block, and sent nothing.
-var ErrWideOnly = errors.New("the server sends only blocks of 64 KiB")
 
 // Wide is a wide block. Its Index is that of its first block, and its Proof is the part that its blocks' proofs share.
 type Wide Block

@@ -80,7 +80,6 @@ type Fetch struct {
 // Do calls deliver with the blocks in order, as they come. A batch's memory is reused after deliver returns.
 func (c *Client) Do(ctx context.Context, f Fetch, deliver func(Batch) error) error {
 	f.Request.BeatMs = uint32(f.Patience.Milliseconds() / 4)
-	f.Request.WideFirst, f.Request.WideCount = content.WideSpan(f.Request.GetFirst(), f.Request.GetCount())
 	doublings := c.doublings()
 	f.Patience = max(f.Patience, min(f.Patience<<doublings, maxPatience))
 	err := c.do(ctx, f, deliver)

@@ -44,7 +44,7 @@ func (c *conn) ask(f Fetch, room *room) (*receiver, error) {
 		return nil, err
 	}
 	const hashEnd = 1 + 8 + len(content.Hash{})
-	if len(message) != hashEnd+keyLen+4 || message[0] != kindFile && message[0] != kindWideFile {
+	if len(message) != hashEnd+keyLen+4 || message[0] != kindFile {
 		return nil, fmt.Errorf("the reply does not start with the file: %w", content.ErrCorrupt)
 	}
 	file := content.File{Size: int64(binary.BigEndian.Uint64(message[1:])), Hash: content.Hash(message[1+8:])}
@@ -52,9 +52,6 @@ func (c *conn) ask(f Fetch, room *room) (*receiver, error) {
 		return nil, err
 	}
 	missed := int64(binary.BigEndian.Uint32(message[hashEnd+keyLen:]))
-	if message[0] == kindWideFile {
-		missed *= content.WideBlocks
-	}
 	if f.Missed != nil {
 		f.Missed(min(missed*content.BlockSize, file.Size))
 	}

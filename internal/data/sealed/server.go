@@ -43,7 +43,7 @@ func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.H
 			reply.extendDeadline()
 			if req, err = readRequest(secure, &buf); err == nil {
 				reply.beat = max(time.Duration(req.GetBeatMs())*time.Millisecond, minBeat)
-				reply.wide, reply.follows = narrow(req), false
+				reply.follows = false
 				err = reply.end(serve(r.Context(), req, reply))
 			}
 		}
@@ -64,9 +64,7 @@ type Reply struct {
 	key      Key         // of this reply alone
 	sent     cipher.AEAD // of key
 	nonce    nonce
-	follows  bool         // the last record sent was of the block before the next, and not wide
-	wide     bool         // the reader is of release 0.6
-	joined   content.Wide // for it
+	follows  bool // the last record sent was of the block before the next, and not wide
 	// stopWaiting ends the last call of Waiting.
 	stopWaiting func()
 
@@ -81,12 +79,7 @@ type Reply struct {
 func (r *Reply) Begin(f content.File, stored Key, missed int64) {
 	_, _ = cryptorand.Read(r.key[:]) // it never fails
 	r.file, r.stored, r.sent = f, newAEAD(stored[:]), newAEAD(r.key[:])
-	kind := byte(kindFile)
-	if r.wide {
-		kind = kindWideFile
-		_, missed = content.WideSpan(0, missed)
-	}
-	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kind), uint64(f.Size))
+	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kindFile), uint64(f.Size))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.unsent = r.messages.seal(r.unsent, binary.BigEndian.AppendUint32(append(append(message, f.Hash[:]...), r.key[:]...), uint32(min(missed, math.MaxUint32))))
@@ -121,10 +114,7 @@ func (r *Reply) rekey(sealed []byte, of byte, number int64) {
 // send is Send for records under the reply's key.
 func (r *Reply) send(records Records) error {
 	r.extendDeadline()
-	switch {
-	case r.wide && records.End > records.First:
-		return r.sendWide(records)
-	case records.Wide:
+	if records.Wide {
 		return r.sendStoredWide(records)
 	}
 	parts := make([][]byte, 0, content.BatchBlocks)
@@ -191,7 +181,6 @@ func (r *Reply) heartbeat(ctx context.Context) bool {
 // end finishes a reply with serve's error, and returns an error if the connection is spent.
 // A last heartbeat may trail a reply; the client skips it at the start of the next.
 func (r *Reply) end(err error) error {
-	r.joined = content.Wide{}
 	r.stopWaiting()
 	switch {
 	case err == nil:

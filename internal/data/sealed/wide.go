@@ -4,12 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 )
 
 // Release 0.6 sealed wide blocks: wideTag, the encryption of proof and data, and the checksum. A cache still serves those that it has
-// stored, and makes them for a reader of that release. A reader takes either kind of record, in any mixture.
+// stored. A reader takes either kind of record, in any mixture.
 const wideTag = 'B'
 
 // WideRecordLen is the length of the record of the wide block that starts at block.
@@ -34,32 +33,6 @@ func (c *Cipher) openWide(record []byte, first, end int64, use func(content.Bloc
 	}
 	proofLen := content.WideProofLen(c.verifier.Size)
 	return c.verifier.Split(content.Wide{Index: number * content.WideBlocks, Proof: plain[:proofLen], Data: plain[proofLen:]}, first, end, use)
-}
-
-// narrow gives a request of release 0.6 its First and Count, and reports whether it was one.
-func narrow(req *api.ReadRequest) (wasWide bool) {
-	if req.GetCount() != 0 {
-		return false
-	}
-	blocks := content.Blocks(req.GetInput().GetFile().GetSize())
-	_, all := content.WideSpan(0, blocks)
-	if first, count := req.GetWideFirst(), req.GetWideCount(); first >= 0 && count > 0 && count <= all-first {
-		req.First, req.Count = first*content.WideBlocks, min(count*content.WideBlocks, blocks-first*content.WideBlocks)
-	}
-	return true
-}
-
-// sendWide is Send for a reader that knows only wide records.
-func (r *Reply) sendWide(records Records) error {
-	if records.Wide {
-		return r.write(nil, records.Bytes)
-	}
-	return r.reseal(records, func(c *Cipher, buf []byte, b content.Block) error {
-		if !r.joined.Add(r.file.Size, b) {
-			return nil
-		}
-		return r.write(nil, c.SealWide(buf, r.joined))
-	})
 }
 
 // sendStoredWide sends wide records as they are, except for one of which only a part is wanted.

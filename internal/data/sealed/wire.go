@@ -26,11 +26,10 @@ const (
 
 	messageTag = 'M'
 
-	kindFile     = 'f' // size (8 bytes), hash, key and blocks missed (4 bytes); once, before the records
-	kindWideFile = 'F' // the same to or from release 0.6, with wide blocks missed
-	kindBeat     = '.' // the server is alive and waiting for a block
-	kindError    = 'E' // as content.AppendError writes it; ends the reply
-	kindBusy     = 'S' // ends the reply with ErrBusy
+	kindFile  = 'f' // size (8 bytes), hash, key and blocks missed (4 bytes); once, before the records
+	kindBeat  = '.' // the server is alive and waiting for a block
+	kindError = 'E' // as content.AppendError writes it; ends the reply
+	kindBusy  = 'S' // ends the reply with ErrBusy
 
 	maxRequest = 64 << 10
 	// idleLimit ends a connection on which the client neither asks nor reads. It can always make another.
