@@ -78,6 +78,7 @@ func newApplyCommand() *cobra.Command {
 			if dryRun || len(resp.Changes) == 0 {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Nothing was changed.")
 			}
+			warnOfExposure(cmd, c)
 			return nil
 		})
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes and make none")

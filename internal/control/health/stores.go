@@ -12,18 +12,19 @@ import (
 	"example.org/tess/internal/syntax/units"
 )
 
-// Stores is how some stores stand together, given that each output needs two of them.
+// Stores is how some stores stand together, given that each output needs two of them, at two sites.
 type Stores struct {
 	Listed  int
 	Up      int
-	Full    bool  // fewer than two have room, so no job should start
+	Lone    bool  // some are up, and cannot commit an output between them
+	Full    bool  // those that have room cannot, so no job should start
 	Largest int64 // the object that two could hold if they were empty; 0 if one that is away or nearly full may be larger than it seems
 }
 
 // SurveyStores judges the stores among some servers by what they last said.
 func SurveyStores(nodes []*api.NodeState) (s Stores) {
 	var sizes []int64
-	full, unknown := 0, false
+	unknown := false
 	for _, n := range nodes {
 		if n.GetNode().GetRole() != api.Role_ROLE_STORE {
 			continue
@@ -32,13 +33,12 @@ func SurveyStores(nodes []*api.NodeState) (s Stores) {
 		if n.GetUp() {
 			s.Up++
 		}
-		if status.GetFull() {
-			full++
-		}
 		unknown = unknown || !n.GetUp() || status.GetFull() || status.GetFreeBytes() == 0 || placement.SpaceOf(status).BelowReserve() < 0
 		sizes = append(sizes, cmp.Or(status.GetLargestDiskBytes(), status.GetUsedBytes()+status.GetFreeBytes()))
 	}
-	s.Listed, s.Full = len(sizes), full > 0 && len(sizes)-full < 2
+	all, roomy := placement.Stores(nodes), placement.Stores(nodes, func(n *api.NodeState) bool { return !n.GetStatus().GetFull() })
+	s.Listed, s.Full = len(all), len(roomy) < len(all) && !placement.Suffice(roomy, all)
+	s.Lone = s.Up > 0 && !placement.Suffice(placement.Stores(nodes, (*api.NodeState).GetUp), all)
 	if slices.Sort(sizes); !unknown && len(sizes) >= 2 {
 		s.Largest = sizes[len(sizes)-2]
 	}

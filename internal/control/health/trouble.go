@@ -42,7 +42,7 @@ func (g *Grid) Hear(p *Pilot, trouble api.Trouble) (healing []uint64) {
 		if g.Silent(p); was != trouble {
 			return g.sharing(p.Site, was)
 		}
-	case trouble == api.Trouble_TROUBLE_STORES && g.Stores.Up == 1: // no pilot finds a store with a partner, and all go on computing
+	case trouble == api.Trouble_TROUBLE_STORES && g.Stores.Lone: // no pilot finds a store with a partner, and all go on computing
 		g.Silent(p)
 	case !p.troubled:
 		p.troubled, g.troubled[p] = true, true
@@ -89,7 +89,7 @@ type Stall struct {
 
 // Overdue takes word whether an attempt on p is stuck, and reports whether that has lasted too long.
 func (g *Grid) Overdue(p *Pilot, s *Stall, stuck bool) bool {
-	if !stuck || p.ailment == api.Trouble_TROUBLE_STORES && g.Stores.Up < 2 {
+	if !stuck || p.ailment == api.Trouble_TROUBLE_STORES && (g.Stores.Up == 0 || g.Stores.Lone) {
 		*s = Stall{reprieves: s.reprieves}
 		return false
 	}

@@ -61,8 +61,7 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 		}
 		add(checkQuorum, "the quorum has no margin: commits stop if one of %s fails", strings.Join(healthy, ", "))
 	}
-	problems = append(problems, found.copyProblems()...)
-	problems = append(problems, found.furtherCopies()...)
+	problems = slices.Concat(problems, loneSite(state.Nodes), found.copyProblems(), found.furtherCopies())
 	for _, text := range state.Problems {
 		add(checkNoCommits, "%s", text)
 	}
@@ -140,14 +139,17 @@ func nearlyFull(status *api.NodeStatus) bool {
 
 // roomElsewhere reports whether the stores that are not nearly full can give new outputs their two copies, at two sites if the stores have that many.
 func roomElsewhere(state *api.GridState) bool {
-	var stores []*api.Node
-	for _, n := range state.Nodes {
-		if n.Node.Role == api.Role_ROLE_STORE {
-			stores = append(stores, n.Node)
-		}
+	return placement.Suffice(placement.Roomy(state.Nodes, 0), placement.Stores(state.Nodes))
+}
+
+// loneSite says why nothing commits though two stores are up.
+func loneSite(nodes []*api.NodeState) []problem {
+	up := placement.Stores(nodes, (*api.NodeState).GetUp)
+	if len(up) < placement.Least || placement.Suffice(up, placement.Stores(nodes)) {
+		return nil
 	}
-	roomy := slices.DeleteFunc(placement.Roomy(state.Nodes, 0), func(n *api.Node) bool { return n.Role != api.Role_ROLE_STORE })
-	return len(roomy) >= placement.Least && (placement.Apart(roomy) || !placement.Apart(placement.Staying(stores)))
+	return []problem{{check: checkNoCommits, text: fmt.Sprintf("the only stores that are up are at site %s, and no job commits until a second site has its output: "+
+		"bring back a store of another site, or add one. To go on with one site, drain the stores of the others", up[0].GetSite())}}
 }
 
 // findWarnings says what one more fault would make a problem. That fails no check: a store can still be restarted or upgraded safely.
@@ -162,6 +164,9 @@ func findWarnings(nodes []*api.NodeState, policy placement.Policy) (warnings []s
 				warnings = append(warnings, p.text)
 			}
 		}
+	}
+	if text := placement.Exposure(placement.Stores(nodes)); text != "" {
+		warnings = append(warnings, text)
 	}
 	short := policy.Shortfall(nodes)
 	if short == 0 {

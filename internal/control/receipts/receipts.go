@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 )
@@ -22,8 +23,8 @@ type Verdict int
 
 // The verdicts.
 const (
-	Kept    Verdict = iota // two stores have it
-	Pending                // repair, or a store's return, may yet give it two copies
+	Kept    Verdict = iota // stores at two sites have it, as placement.Suffice demands
+	Pending                // repair, or a store's return, may yet give it such copies
 	Missing                // no store that answers has it, and the others have long been silent
 	Gone                   // every store answers, and none has it
 )
@@ -53,9 +54,13 @@ func (c *Checker) Check(ctx context.Context, objects []*api.Stored) []Verdict {
 	}
 	stores := slices.DeleteFunc(c.Nodes(), func(n *api.NodeState) bool { return n.GetNode().GetRole() != api.Role_ROLE_STORE })
 	verdicts := make([]Verdict, len(objects))
+	listed := placement.Stores(stores)
+	suffice := func(names map[string]bool) bool {
+		return placement.Suffice(placement.Stores(stores, func(n *api.NodeState) bool { return names[n.GetNode().GetName()] }), listed)
+	}
 	var doubtful []int
 	for i, stored := range objects {
-		if len(standing(stores, stored)) < 2 {
+		if !suffice(standing(stores, stored)) {
 			doubtful = append(doubtful, i)
 		}
 	}
@@ -68,23 +73,27 @@ func (c *Checker) Check(ctx context.Context, objects []*api.Stored) []Verdict {
 		for name, answer := range answers {
 			has[name] = answer.Has
 		}
-		count := func(at int) int { return copies(standing(stores, objects[batch[at]]), has, at) }
+		found := func(at int) map[string]bool { return copies(standing(stores, objects[batch[at]]), has, at) }
 		for at := range batch {
-			if count(at) < 2 {
+			if !suffice(found(at)) {
 				c.addHearsay(ctx, stores, ids, has)
 				break
 			}
 		}
 		nowhere := c.noteSilence(stores, answers, has)
 		for at, i := range batch {
-			verdicts[i] = []Verdict{nowhere, Pending, Kept}[min(count(at), 2)]
+			if holders := found(at); len(holders) == 0 {
+				verdicts[i] = nowhere
+			} else if !suffice(holders) {
+				verdicts[i] = Pending
+			}
 		}
 	}
 	return verdicts
 }
 
-// copies counts the holders of the object at some place in a question. An answer overrules a receipt.
-func copies(holders map[string]bool, has map[string][]bool, at int) int {
+// copies returns the holders of the object at some place in a question. An answer overrules a receipt.
+func copies(holders map[string]bool, has map[string][]bool, at int) map[string]bool {
 	for name := range has {
 		if has[name][at] {
 			holders[name] = true
@@ -92,7 +101,7 @@ func copies(holders map[string]bool, has map[string][]bool, at int) int {
 			delete(holders, name)
 		}
 	}
-	return len(holders)
+	return holders
 }
 
 // addHearsay adds to has what the stores in it can learn from the rest.

@@ -3,6 +3,9 @@
 // Clients, stores and the leader all ask it, so that uploads, repair, the dropping of surplus copies and the check agree. It does no I/O.
 //
 // A store stands in a region, or at the centre. Copies go to the nearest stores that are at two sites, and among equally near ones by the object's name.
+//
+// An object commits only when two sites hold it (Suffice). Whether a site can be reached plays no part in that: one that is cut off or down
+// is waited for, since the site that is left may be lost next. Only the list of stores can make one site enough, by having no other.
 package placement
 
 import (
@@ -109,14 +112,36 @@ func Elsewhere(stores []*api.Node, holder *api.Node) []*api.Node {
 	return slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return site(n) == site(holder) })
 }
 
-// Seconds returns the Partners whose copy lets an upload commit. Two central stores of one site do while no other site answers,
-// so that a grid of two sites outlives one. A region that is cut off waits.
+// OneSite reports whether those of a grid's stores that stay are all at one site.
+func OneSite(stores []*api.Node) bool { return !Apart(Staying(stores)) }
+
+// Suffice reports whether copies on some of a grid's stores let an object commit.
+func Suffice(holders, stores []*api.Node) bool {
+	return Apart(holders) || len(holders) >= Least && OneSite(stores)
+}
+
+// Seconds returns the Partners whose copy would Suffice beside the holder's.
 func Seconds(d *api.Directory, holder *api.Node, object string) []*api.Node {
 	partners := Partners(d, holder, object)
-	if apart := Elsewhere(partners, holder); len(apart) > 0 && !Among(AtCentre(d), holder) {
-		return apart
+	if OneSite(all(d)) {
+		return partners
 	}
-	return partners
+	return Elsewhere(partners, holder)
+}
+
+// Exposure says why the loss of a site might take both copies of an output, or is empty.
+func Exposure(stores []*api.Node) string {
+	staying := Staying(stores)
+	unplaced := slices.DeleteFunc(slices.Clone(staying), func(n *api.Node) bool { return n.GetSite() != "" })
+	switch {
+	case len(staying) < Least:
+		return ""
+	case !Apart(staying):
+		return "all the stores are at site " + site(staying[0]) + ", so outputs commit there alone and would be lost with it: add a store at another site"
+	case len(unplaced) > 0:
+		return "the token of store " + unplaced[0].GetName() + " names no site, so it is taken to be at one of its own: if it shares a site with another store, start it with a token that has --site"
+	}
+	return ""
 }
 
 // AtCentre returns the stores for what must outlive its region, or be in reach of all: the central ones, or all if they are too few.

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -127,5 +128,13 @@ func TestCopiesGoToTheNearestTwoSitesAndStayThere(t *testing.T) {
 	}
 	if seconds := Seconds(d, d.Nodes[3], ""); Among(seconds, d.Nodes[4]) {
 		t.Error("two stores of one regional site let an output commit")
+	}
+}
+
+func TestALayoutThatOneSiteCouldEndSaysSo(t *testing.T) {
+	for want, sites := range map[string][]string{"all the stores are at site a": {"a", "a"}, "names no site": {"a", "", "b"}, "": {"a", "a", "b"}} {
+		if got := Exposure(grid(0, sites...).Nodes); !strings.Contains(got, want) || (got == "") != (want == "") {
+			t.Errorf("at %q: %q", sites, got)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -43,14 +44,26 @@ func Keeps(nodes []*api.NodeState, region string) bool {
 	return Apart(slices.DeleteFunc(Roomy(nodes, 0), func(n *api.Node) bool { return n.GetRegion() != region }))
 }
 
-// spaces returns those of the stores that are up and stay.
-func spaces(nodes []*api.NodeState) (all []Space) {
+// Stores returns the stores among some servers, or those of them that pass a test.
+func Stores(nodes []*api.NodeState, tests ...func(*api.NodeState) bool) (stores []*api.Node) {
+	for _, n := range nodes {
+		if n.GetNode().GetRole() == api.Role_ROLE_STORE && !slices.ContainsFunc(tests, func(passes func(*api.NodeState) bool) bool { return !passes(n) }) {
+			stores = append(stores, n.GetNode())
+		}
+	}
+	return stores
+}
+
+// spaces returns those of the stores that are up and stay, and the free bytes of each of their sites.
+func spaces(nodes []*api.NodeState) (all []Space, bySite map[string]int64) {
+	bySite = map[string]int64{}
 	for _, n := range nodes {
 		if n.GetNode().GetRole() == api.Role_ROLE_STORE && n.GetUp() && !n.GetNode().GetDraining() && n.GetStatus() != nil {
 			all = append(all, SpaceOf(n.GetStatus()))
+			bySite[site(n.GetNode())] += n.GetStatus().GetFreeBytes()
 		}
 	}
-	return all
+	return all, bySite
 }
 
 // fits returns the most bytes of objects that some rooms hold, with each object in so many of them.
@@ -71,7 +84,8 @@ func fits(rooms []int64, copies int) int64 {
 // Room returns how many bytes of new objects the stores can still take. It reports false if too few are up to tell.
 func (p Policy) Room(nodes []*api.NodeState) (bytes int64, known bool) {
 	var free []int64
-	for _, s := range spaces(nodes) {
+	all, bySite := spaces(nodes)
+	for _, s := range all {
 		free = append(free, s.Free)
 	}
 	if len(free) < Least {
@@ -81,13 +95,16 @@ func (p Policy) Room(nodes []*api.NodeState) (bytes int64, known bool) {
 	for slices.Sort(free); len(free) >= Least; free = free[1:] {
 		bytes = max(bytes, fits(free, min(p.Copies, len(free))))
 	}
+	if len(bySite) >= Least {
+		bytes = min(bytes, fits(slices.Collect(maps.Values(bySite)), Least))
+	}
 	return bytes, true
 }
 
 // Shortfall returns how many bytes of objects the other stores would lack room for, below their reserves, if the largest were lost.
 // It is 0 too if they are so few that nothing could take its place, or if one is not up.
 func (p Policy) Shortfall(nodes []*api.NodeState) int64 {
-	all := spaces(nodes)
+	all, _ := spaces(nodes)
 	if len(all) <= Least || slices.ContainsFunc(nodes, func(n *api.NodeState) bool { return n.GetNode().GetRole() == api.Role_ROLE_STORE && !n.GetUp() }) {
 		return 0
 	}

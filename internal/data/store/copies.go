@@ -63,7 +63,7 @@ func (s *server) seconds(key string) []*api.Node {
 
 // secondCopy returns another store's receipt.
 func (s *server) secondCopy(ctx context.Context, c shipment) (string, error) {
-	failures, status := []string{"no other store took a copy"}, http.StatusServiceUnavailable
+	failures, status := []string{"no store that may have the second copy took it"}, http.StatusServiceUnavailable
 	peers := s.seconds(c.id.Key)
 	for i, peer := range peers {
 		receipt, err := s.send(ctx, c, peer, placement.Elsewhere(peers[i+1:], s.self()))
@@ -83,12 +83,10 @@ func (s *server) secondCopy(ctx context.Context, c shipment) (string, error) {
 // send returns the receipt of a peer or, if that one is late, of a faster one of the others.
 func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []*api.Node) (string, error) {
 	var raced atomic.Bool
-	ctx, resort := s.newResort(ctx, c, peer)
 	receipt, err := s.racer.Race(ctx, storeclient.Transfer{
 		From: s.Region, Size: c.size, Token: s.Token(auth.Store), Patience: s.patience(), LateAfter: storeclient.LateAfter(s.patience()),
 		Send: func(ctx context.Context, to *api.Node, progress *storeclient.Progress) ([]byte, error) {
 			raced.CompareAndSwap(false, to != peer)
-			resort.watch(progress)
 			receipt, err := s.sendTo(ctx, c, to, progress)
 			return []byte(receipt), err
 		},
@@ -96,7 +94,7 @@ func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []
 	if raced.Load() {
 		s.countLater(c.id)
 	}
-	return resort.end(string(receipt), err)
+	return string(receipt), err
 }
 
 // countLater has an object's copies counted once those that are on their way have landed, since it may have too many.
@@ -110,9 +108,6 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	progress.Aside(func() { body, err = c.open() })
 	if err != nil {
 		return "", err
-	}
-	if placement.Apart([]*api.Node{s.self(), peer}) {
-		body = readCloser{io.TeeReader(body, &s.leftSite), body}
 	}
 	id, mode := c.id, c.mode
 	path := copyPath + storeclient.Query(id.Key, id.Hash)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"testing"
 
 	"example.org/tess/api"
@@ -15,12 +14,4 @@ func TestARegionsStoreCannotReadTheCentresOutputs(t *testing.T) {
 	signed := g.stores[2].Keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: "task/"}) // all stores share that key
 	_, err := g.client.Manifest(t.Context(), signed, g.putMany(1, 1)[0])
 	bugtest.Shows(t, err == nil, "3409: a regional store can read every output", err)
-}
-
-func TestAnOutputIsAtTwoSitesWhenItGetsItsReceipts(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t, patient(Config{}), "s0", "s0", "s1")
-	g.stores[2].stop()
-	holders := auth.Holders(g.putMany(1, 1)[0])
-	bugtest.Shows(t, !slices.Contains(holders, g.stores[2].Name), "3132: both copies are at one site while the other is away", holders)
 }

@@ -89,28 +89,6 @@ func TestAStoreIsGoneAroundThoughNoUploadToItIsLate(t *testing.T) {
 	})
 }
 
-// The other site's only store is never silent, and would take minutes.
-func TestTwoStoresOfOneSiteCommitWhileTheOtherSiteCrawls(t *testing.T) {
-	t.Parallel()
-	for _, size := range []int{500_000, 12 << 20} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			t.Parallel()
-			g := newGridOn(t, &api.Settings{LeaseS: 120}, anyAddress, Config{}, "s0", "s0", "s1")
-			waittest.Until(t, "the first surveys", g.surveyed)
-			slow := g.stores[2]
-			slow.intake.Store(newLink(8000))
-			defer slow.intake.Store(nil)
-			object := g.named(1, g.stores[0], 0)
-			ctx, cancel := context.WithTimeout(t.Context(), 55*time.Second) // before anybody would give it up as stuck
-			defer cancel()
-			stored, err := g.client.Put(ctx, g.capability(&api.Claims{WriteObject: object}), object, parceltest.Files{"f": parceltest.Noise(object, size)}.Parcel(t))
-			check(t, err)
-			slow.intake.Store(nil)
-			g.awaitSites(2, []*api.Stored{stored})
-		})
-	}
-}
-
 func TestASlowThirdCopyHoldsNoCommit(t *testing.T) {
 	t.Parallel()
 	g := newGridOn(t, &api.Settings{LeaseS: 120, Copies: 3}, anyAddress, Config{}, "s0", "s1", "s2")

@@ -81,15 +81,18 @@ func TestADrainVerifiesTheCopiesThatStay(t *testing.T) {
 
 func TestCopiesAtOneSiteAreReportedUntilAnotherSiteHasOne(t *testing.T) {
 	t.Parallel()
-	g := newGridOn(t, &api.Settings{LeaseS: 20}, anyAddress, Config{}, "s0", "s0", "s1")
-	waittest.Until(t, "the first surveys", g.surveyed)
-	g.stores[2].frozen.Lock()
+	g := newGrid(t, Config{}, "s0", "s0", "s1")
 	all := g.putMany(1, 10)
-	answers := g.inspect("", false)
-	g.stores[2].frozen.Unlock()
-	if said := fmt.Sprint(answers[g.stores[0].Name].Status().GetProblems(), answers[g.stores[1].Name].Status().GetProblems()); said == "[] []" {
-		t.Error("no store reports them")
-	}
+	g.wipe(g.stores[2])
+	g.awaitSites(1, all)
+	g.cfg.Capacity = 1
+	g.start(g.stores[2])
+	waittest.Until(t, "a store reports them", func() bool {
+		return strings.Contains(fmt.Sprint(g.standingOf(g.stores[0]).GetProblems(), g.standingOf(g.stores[1]).GetProblems()), "all at one site")
+	})
+	g.stores[2].stop()
+	g.cfg.Capacity = 0
+	g.start(g.stores[2])
 	waittest.Until(t, "the reports end", func() bool { return g.settled("", false) })
 	for _, stored := range all {
 		if !slices.Contains(g.holders(stored), g.stores[2]) {

@@ -3,16 +3,13 @@ package store
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/placement"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -87,46 +84,6 @@ func TestTwoFullStoresNeverChooseTheSameObject(t *testing.T) {
 	if min(chosen[true], chosen[false]) < 30 {
 		t.Errorf("the turns are uneven: %v", chosen)
 	}
-}
-
-// Only the store that took an upload knows that it lacks a second site, and that store may be the one to move its copy.
-func TestAMovedObjectStillGetsItsSecondSite(t *testing.T) {
-	t.Parallel()
-	const size = 16 << 10
-	g := newGrid(t, patient(Config{}), "s0")
-	join := func(name, site string, capacity int64) *testStore {
-		s := &testStore{Node: &node.Node{Name: name, Site: site}}
-		g.cfg.Capacity = capacity
-		g.start(s)
-		g.Settle(s.Node)
-		g.stores = append(g.stores, s)
-		return s
-	}
-	fill := func(s *testStore, task int) (all []*api.Stored) {
-		for g.standingOf(s).GetFreeBytes() > size+1024 {
-			object := fmt.Sprintf("task/%d/%d/1/", task, len(all))
-			stored, err := g.put(object, parceltest.Files{"result": parceltest.Noise(object, size)}.Parcel(t))
-			check(t, err)
-			all = append(all, stored)
-		}
-		return all
-	}
-	fill(join("elsewhere", "s1", 200*size), 1)
-	small := join("small", "s0", 60*size)
-	join("roomy", "s0", 0)
-	for _, s := range g.stores { // since a survey would tell every holder
-		waittest.Until(t, "the survey of "+s.Name, func() bool {
-			answer := g.client.Holds(t.Context(), s.Token(auth.Store), []*api.Node{g.Directory().Node(s.Name)}, nil)[s.Name]
-			return answer.Standing != nil && len(answer.Standing.Surveyed) == 3 && !slices.Contains(slices.Collect(maps.Values(answer.Standing.Surveyed)), "")
-		})
-	}
-	all := fill(small, 2)
-	g.deciding(allow)
-	// A relief that began while it was being filled moves only what was too much then.
-	waittest.Until(t, "it has moved enough to free its reserve", func() bool { return placement.SpaceOf(g.standingOf(small)).BelowReserve() >= 0 })
-	time.Sleep(time.Second) // for its backlog to let go of what it has moved
-	g.logTombstone("task/1/")
-	g.awaitSites(2, all)
 }
 
 // The first new store has room for only two objects, which leave the others under 90% and over 85%.

@@ -377,14 +377,11 @@ func lackOf(holders []*api.Node) lack {
 }
 
 // completeCopies follows an upload that two stores have synced. Where the grid keeps more, it makes them before the upload is answered, unless
-// that is slow. So each committed output either has its copies or is known to lack some. A second site, if that was passed over, is left to the backlog.
+// that is slow. So each committed output either has its copies or is known to lack some.
 func (s *server) completeCopies(ctx context.Context, id packs.ID, size int64, holders []*api.Node) {
 	policy, v := placement.Of(s.Directory()), s.view.Load()
 	switch {
 	case policy.Copies == placement.Least:
-		if slices.ContainsFunc(s.partners(id.Key), func(n *api.Node) bool { return policy.Adds(holders, n) }) {
-			s.backlog.add(entry{id: id, lack: secondSite})
-		}
 	case v == nil || v.policy != policy:
 		s.backlog.add(entry{id: id, lack: unknown})
 	default:

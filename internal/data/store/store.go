@@ -73,7 +73,6 @@ type server struct {
 	surveys    atomic.Uint64        // begun
 	greetings  greetings
 	unanswered sync.Map // the stores, by name, that have failed a count since the last view
-	leftSite   tally    // bytes sent to stores at other sites
 	ration     ration
 	backlog    backlog
 	guests     guests

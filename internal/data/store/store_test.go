@@ -149,9 +149,8 @@ func TestEveryDiskCanBeWipedOrRolledBackInTurnUnderLoad(t *testing.T) {
 func TestALostSiteIsRepairedAroundAndThenBackTo(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t, Config{}, "s0", "s0", "s1")
-	all := g.putMany(1, 40)
+	all := g.putMany(1, 60)
 	g.wipe(g.stores[2])
-	all = append(all, g.putMany(2, 20)...)
 	g.mustRead(all)
 	g.awaitSites(1, all)
 	g.start(g.stores[2])
