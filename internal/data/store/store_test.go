@@ -225,9 +225,20 @@ func TestAnObjectWithNoGoodCopyIsReportedUntilItIsDeleted(t *testing.T) {
 	waittest.Until(t, "the report to end", func() bool { return !reported() })
 }
 
+// undelivered is a leader that has left no object to a destination.
+type undelivered struct {
+	api.UnimplementedOutputsHandler
+}
+
+func (undelivered) Whereabouts(context.Context, *api.WhereaboutsRequest) (*api.WhereaboutsResponse, error) {
+	return new(api.WhereaboutsResponse), nil
+}
+
 func TestOnlyATombstoneDeletesAndNothingBringsBack(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t, Config{}, "s0", "s1", "s2")
+	path, outputs := api.NewOutputsHandler(undelivered{})
+	g.Matchmaker.Handle(path, outputs, auth.Control, api.Role_ROLE_STORE)
 	doomed, kept := g.putMany(1, 20), g.putMany(12, 20)
 	away := g.stores[0]
 	away.stop()
