@@ -117,7 +117,36 @@ func (k *Kubernetes) Start(ctx context.Context, name string) error {
 			return fmt.Errorf("%w: store the site's token: %w", ErrRefused, err)
 		}
 	}
-	return k.api.call(ctx, http.MethodPost, "pods?fieldValidation=Strict", k.pod(k.job, name), nil)
+	pod := k.pod(k.job, name)
+	if spec, _ := pod["spec"].(object); spec["hostUsers"] != false {
+		return k.api.call(ctx, http.MethodPost, createPod, pod, nil)
+	}
+	// A server may drop hostUsers in silence, and keep the unconfined profiles. It answers with what it stores, or in a dry run would store.
+	if err := k.createApart(ctx, createPod+"&dryRun=All", pod); errors.Is(err, ErrThrottled) || errors.Is(err, ErrRefused) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err) // since nothing has been made
+	}
+	err := k.createApart(ctx, createPod, pod)
+	if errors.Is(err, errNoUserNamespace) {
+		return errors.Join(err, k.Stop(ctx, Pilot{Name: name}))
+	}
+	return err
+}
+
+const createPod = "pods?fieldValidation=Strict"
+
+var errNoUserNamespace = errors.New("this cluster drops a pod's user namespace (hostUsers: false), so the pod would run unconfined on its node; " +
+	"use Kubernetes 1.33 or later, or turn on its features UserNamespacesSupport and ProcMountType")
+
+// createApart makes a pod that has a user namespace of its own.
+func (k *Kubernetes) createApart(ctx context.Context, path string, pod object) error {
+	var stored struct{ Spec struct{ HostUsers *bool } }
+	err := k.api.call(ctx, http.MethodPost, path, pod, &stored)
+	if err == nil && (stored.Spec.HostUsers == nil || *stored.Spec.HostUsers) {
+		return errNoUserNamespace
+	}
+	return err
 }
 
 type kubeCause struct{ Type, Status, Reason, Message string }
