@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"example.org/tess/internal/platform/secret"
 )
 
 const (
@@ -36,7 +38,7 @@ func exitCode(err error) int {
 // errorText leaves out the name of a Connect error's code, which the exit code already gives.
 func errorText(err error) string {
 	if rpc, ok := errors.AsType[*connect.Error](err); ok && rpc.Message() != "" {
-		return strings.Replace(err.Error(), rpc.Error(), rpc.Message(), 1)
+		return secret.Scrub(strings.Replace(err.Error(), rpc.Error(), rpc.Message(), 1))
 	}
-	return err.Error()
+	return secret.Scrub(err.Error())
 }

@@ -92,7 +92,7 @@ type settingsEntry struct {
 type providerEntry struct {
 	Issuer      string   `yaml:"issuer"`                  // the provider's URL
 	ClientID    string   `yaml:"client_id"`               // a client that may use the device flow
-	Secret      string   `yaml:"client_secret,omitempty"` // for a provider that gives public clients no groups; only matchmakers and admins can read it
+	Secret      string   `yaml:"client_secret,omitempty"` // for a provider that gives public clients no groups; it is printed as (hidden), which keeps it if applied
 	UserClaim   string   `yaml:"user_claim,omitempty"`    // the claim that names the user (default `sub`)
 	GroupsClaim string   `yaml:"groups_claim,omitempty"`  // the claim that lists the user's groups (default `groups`)
 	AllowGroups []string `yaml:"allow_groups,flow"`       // the groups that may log in, or `["*"]` for anyone whom the provider knows

@@ -17,6 +17,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/platform/secret"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -60,6 +61,12 @@ func (s *State) setLayout(given *api.Layout) error {
 	layout := &api.Layout{Settings: DefaultSettings()}
 	proto.Merge(layout, given)
 	d := s.Directory
+	if login, old := layout.Login, d.Layout.GetLogin(); login.GetClientSecret() == secret.Hidden {
+		if old.GetClientSecret() == "" || old.GetIssuer() != login.GetIssuer() || old.GetClientId() != login.GetClientId() {
+			return fmt.Errorf("login: this grid has no secret for that issuer and client_id, so write the secret in place of %s", secret.Hidden)
+		}
+		login.ClientSecret = old.GetClientSecret()
+	}
 	d.Layout = layout
 	if err := errors.Join(checkNames("region", layout.Regions, checkName), checkNames("site", layout.Sites, checkName),
 		checkNames("origin", layout.Origins, checkName), checkNames("group", layout.Groups, checkGroup), checkNames("destination", layout.Destinations, checkName)); err != nil {
@@ -197,7 +204,9 @@ func fieldChanges(what string, before, after proto.Message) (lines []string) {
 	fields := after.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		f := fields.Get(i)
-		if a, b := before.ProtoReflect().Get(f), after.ProtoReflect().Get(f); !a.Equal(b) {
+		if a, b := before.ProtoReflect().Get(f), after.ProtoReflect().Get(f); !a.Equal(b) && secret.Marked(f) {
+			lines = append(lines, fmt.Sprintf("%s: change %s", what, f.Name()))
+		} else if !a.Equal(b) {
 			name, from := describeField(f, a)
 			_, to := describeField(f, b)
 			lines = append(lines, fmt.Sprintf("%s: change %s from %s to %s", what, name, from, to))

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.org/tess/internal/platform/secret"
 )
 
 const (
@@ -37,7 +39,7 @@ type writer struct {
 }
 
 func (w *writer) Write(line []byte) (int, error) {
-	written, since := w.hold(line)
+	written, since := w.hold(secret.Scrub(string(line)))
 	select {
 	case <-written:
 	case <-time.After(patience - time.Since(since)):
@@ -46,7 +48,7 @@ func (w *writer) Write(line []byte) (int, error) {
 }
 
 // hold adds a line to the next write.
-func (w *writer) hold(line []byte) (written <-chan struct{}, since time.Time) {
+func (w *writer) hold(line string) (written <-chan struct{}, since time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.held) < mostHeld {

@@ -21,6 +21,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/secret"
 	"example.org/tess/internal/site/factory/backend"
 )
 
@@ -212,7 +213,7 @@ func (f *Factory) DryRun(ctx context.Context, w io.Writer) (err error) {
 	if f.followRelease(ctx); f.release.lack != "" {
 		return errors.New("the site would fail: " + f.release.lack)
 	}
-	fmt.Fprintf(w, "Each pilot is submitted as:\n\n%s\n", f.backend.Describe(f.newName()))
+	fmt.Fprintf(w, "Each pilot is submitted as:\n\n%s\n", secret.Scrub(f.backend.Describe(f.newName())))
 	now := time.Now()
 	listed, err := f.list(ctx)
 	if err != nil {
