@@ -445,6 +445,7 @@ type File struct {
 	Restore       uint32            `protobuf:"varint,11,opt,name=restore,proto3" json:"restore,omitempty"`
 	Regions       []string          `protobuf:"bytes,30,rep,name=regions,proto3" json:"regions,omitempty"`                                                                                          // with object: its Stored.regions
 	PathsAt       map[string]string `protobuf:"bytes,31,rep,name=paths_at,json=pathsAt,proto3" json:"paths_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in Rucio's listings: by origin, the path of a replica that has another
+	Capability    string            `protobuf:"bytes,670,opt,name=capability,proto3" json:"capability,omitempty"`                                                                                   // only in what a cache is ordered to fetch, and fetches: as in Input. It is not stored.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +569,13 @@ func (x *File) GetPathsAt() map[string]string {
 		return x.PathsAt
 	}
 	return nil
+}
+
+func (x *File) GetCapability() string {
+	if x != nil {
+		return x.Capability
+	}
+	return ""
 }
 
 // Input is a file together with the right to read it through the caches.
@@ -1105,6 +1113,7 @@ type Claims struct {
 	ListBytes     int64                  `protobuf:"varint,60,opt,name=list_bytes,json=listBytes,proto3" json:"list_bytes,omitempty"`         // receipt: the size of the object's manifest
 	LentTo        string                 `protobuf:"bytes,340,opt,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`                  // of a Ticket's capability: the id of a site's token, with which it ends too. It follows the signed claims.
 	ReadsSaves    uint64                 `protobuf:"varint,150,opt,name=reads_saves,json=readsSaves,proto3" json:"reads_saves,omitempty"`     // data capability: may read the saves and parts of this task, and change none
+	Proof         *Proof                 `protobuf:"bytes,670,opt,name=proof,proto3" json:"proof,omitempty"`                                  // encoded after all other claims
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1330,82 @@ func (x *Claims) GetReadsSaves() uint64 {
 	return 0
 }
 
+func (x *Claims) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// A Proof shows who made a token whose audience shares its key. See internal/platform/auth/proof.go.
+type Proof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyId         uint32                 `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // Ed25519, of the root of a hash tree
+	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`           // the hashes that lead from this token to that root
+	Seal          []byte                 `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`           // an HMAC that only matchmakers check
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proof) Reset() {
+	*x = Proof{}
+	mi := &file_api_common_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proof) ProtoMessage() {}
+
+func (x *Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_api_common_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
+func (*Proof) Descriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Proof) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Proof) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Proof) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Proof) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // An Admission is a user's right to read another's dataset. It ends once all its shares have been withdrawn.
 type Admission struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1332,7 +1417,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_api_common_proto_msgTypes[10]
+	mi := &file_api_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1429,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[10]
+	mi := &file_api_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1442,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{10}
+	return file_api_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Admission) GetShares() []uint64 {
@@ -1387,7 +1472,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_api_common_proto_msgTypes[11]
+	mi := &file_api_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1484,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[11]
+	mi := &file_api_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1497,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{11}
+	return file_api_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mark) GetGroup() uint64 {
@@ -1455,7 +1540,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_common_proto_msgTypes[12]
+	mi := &file_api_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1552,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[12]
+	mi := &file_api_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1565,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{12}
+	return file_api_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *History) GetNewest() *Mark {
@@ -1515,7 +1600,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_api_common_proto_msgTypes[13]
+	mi := &file_api_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1612,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[13]
+	mi := &file_api_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1625,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{13}
+	return file_api_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Selection) GetTree() string {
@@ -1579,7 +1664,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x04 \x01(\rR\x05piece\x12\x18\n" +
-	"\ahandout\x18\x05 \x01(\x06R\ahandout\"\xfd\x03\n" +
+	"\ahandout\x18\x05 \x01(\x06R\ahandout\"\x9e\x04\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -1595,7 +1680,10 @@ const file_api_common_proto_rawDesc = "" +
 	"otherNames\x12\x18\n" +
 	"\arestore\x18\v \x01(\rR\arestore\x12\x18\n" +
 	"\aregions\x18\x1e \x03(\tR\aregions\x125\n" +
-	"\bpaths_at\x18\x1f \x03(\v2\x1a.tess.v1.File.PathsAtEntryR\apathsAt\x1a9\n" +
+	"\bpaths_at\x18\x1f \x03(\v2\x1a.tess.v1.File.PathsAtEntryR\apathsAt\x12\x1f\n" +
+	"\n" +
+	"capability\x18\x9e\x05 \x01(\tR\n" +
+	"capability\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a:\n" +
@@ -1663,7 +1751,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x0eseeds_per_file\x18\xa2\a \x01(\rR\fseedsPerFile\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\a\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1698,12 +1786,18 @@ const file_api_common_proto_rawDesc = "" +
 	"list_bytes\x18< \x01(\x03R\tlistBytes\x12\x18\n" +
 	"\alent_to\x18\xd4\x02 \x01(\tR\x06lentTo\x12 \n" +
 	"\vreads_saves\x18\x96\x01 \x01(\x04R\n" +
-	"readsSaves\"W\n" +
+	"readsSaves\x12%\n" +
+	"\x05proof\x18\x9e\x05 \x01(\v2\x0e.tess.v1.ProofR\x05proof\"W\n" +
 	"\x06Holder\x12\x16\n" +
 	"\x12HOLDER_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHOLDER_PERSON\x10\x01\x12\x10\n" +
 	"\fHOLDER_LOGIN\x10\x02\x12\x10\n" +
-	"\fHOLDER_ROBOT\x10\x03\"9\n" +
+	"\fHOLDER_ROBOT\x10\x03\"d\n" +
+	"\x05Proof\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\rR\x05keyId\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12\x12\n" +
+	"\x04seal\x18\x04 \x01(\fR\x04seal\"9\n" +
 	"\tAdmission\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"X\n" +
@@ -1759,7 +1853,7 @@ func file_api_common_proto_rawDescGZIP() []byte {
 }
 
 var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_common_proto_goTypes = []any{
 	(StreamAs)(0),      // 0: tess.v1.StreamAs
 	(Role)(0),          // 1: tess.v1.Role
@@ -1774,34 +1868,36 @@ var file_api_common_proto_goTypes = []any{
 	(*Stored)(nil),     // 10: tess.v1.Stored
 	(*Program)(nil),    // 11: tess.v1.Program
 	(*Claims)(nil),     // 12: tess.v1.Claims
-	(*Admission)(nil),  // 13: tess.v1.Admission
-	(*Mark)(nil),       // 14: tess.v1.Mark
-	(*History)(nil),    // 15: tess.v1.History
-	(*Selection)(nil),  // 16: tess.v1.Selection
-	nil,                // 17: tess.v1.File.StampsEntry
-	nil,                // 18: tess.v1.File.PathsAtEntry
-	nil,                // 19: tess.v1.Program.EnvEntry
+	(*Proof)(nil),      // 13: tess.v1.Proof
+	(*Admission)(nil),  // 14: tess.v1.Admission
+	(*Mark)(nil),       // 15: tess.v1.Mark
+	(*History)(nil),    // 16: tess.v1.History
+	(*Selection)(nil),  // 17: tess.v1.Selection
+	nil,                // 18: tess.v1.File.StampsEntry
+	nil,                // 19: tess.v1.File.PathsAtEntry
+	nil,                // 20: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
 	3,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	17, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
-	18, // 2: tess.v1.File.paths_at:type_name -> tess.v1.File.PathsAtEntry
+	18, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	19, // 2: tess.v1.File.paths_at:type_name -> tess.v1.File.PathsAtEntry
 	6,  // 3: tess.v1.Input.file:type_name -> tess.v1.File
 	7,  // 4: tess.v1.Input.packs:type_name -> tess.v1.Input
 	9,  // 5: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	19, // 6: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	20, // 6: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
 	0,  // 7: tess.v1.Program.stream_as:type_name -> tess.v1.StreamAs
 	1,  // 8: tess.v1.Claims.role:type_name -> tess.v1.Role
 	2,  // 9: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
-	14, // 10: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
-	13, // 11: tess.v1.Claims.admissions:type_name -> tess.v1.Admission
+	15, // 10: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
+	14, // 11: tess.v1.Claims.admissions:type_name -> tess.v1.Admission
 	5,  // 12: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	14, // 13: tess.v1.History.newest:type_name -> tess.v1.Mark
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 13: tess.v1.Claims.proof:type_name -> tess.v1.Proof
+	15, // 14: tess.v1.History.newest:type_name -> tess.v1.Mark
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1816,7 +1912,7 @@ func file_api_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

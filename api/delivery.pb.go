@@ -1320,7 +1320,8 @@ type Consignment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stored        *Stored                `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
 	Subfolder     string                 `protobuf:"bytes,2,opt,name=subfolder,proto3" json:"subfolder,omitempty"`
-	Holders       []string               `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"` // stores to read it from, if this one lacks it
+	Holders       []string               `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`         // stores to read it from, if this one lacks it
+	Capability    string                 `protobuf:"bytes,670,opt,name=capability,proto3" json:"capability,omitempty"` // to read it there
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,6 +1375,13 @@ func (x *Consignment) GetHolders() []string {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *Consignment) GetCapability() string {
+	if x != nil {
+		return x.Capability
+	}
+	return ""
 }
 
 type DeliveryResult struct {
@@ -1679,11 +1687,14 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x04used\x18\x03 \x01(\bR\x04used\x12\x1f\n" +
 	"\vhas_folders\x18\x04 \x01(\bR\n" +
 	"hasFolders\x12\x14\n" +
-	"\x05moved\x18\x05 \x01(\bR\x05moved\"n\n" +
+	"\x05moved\x18\x05 \x01(\bR\x05moved\"\x8f\x01\n" +
 	"\vConsignment\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1c\n" +
 	"\tsubfolder\x18\x02 \x01(\tR\tsubfolder\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xd5\x01\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\x12\x1f\n" +
+	"\n" +
+	"capability\x18\x9e\x05 \x01(\tR\n" +
+	"capability\"\xd5\x01\n" +
 	"\x0eDeliveryResult\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x120\n" +
 	"\tconsigned\x18\x02 \x03(\v2\x12.tess.v1.ConsignedR\tconsigned\x12\"\n" +

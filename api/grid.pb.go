@@ -242,6 +242,7 @@ type Directory struct {
 	Withdrawn          []*Withdrawal          `protobuf:"bytes,380,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                                             // oldest first
 	RetiredSiteTokens  []string               `protobuf:"bytes,381,rep,name=retired_site_tokens,json=retiredSiteTokens,proto3" json:"retired_site_tokens,omitempty"`  // the ids of those whose key has been retired, sorted: a session of release 0.7 does not name that key
 	FormerDestinations []*Destination         `protobuf:"bytes,390,rep,name=former_destinations,json=formerDestinations,proto3" json:"former_destinations,omitempty"` // each as it was before its url changed, newest first
+	ProofsOnly         bool                   `protobuf:"varint,670,opt,name=proofs_only,json=proofsOnly,proto3" json:"proofs_only,omitempty"`                        // a token under a shared key needs a Proof. It is never unset.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -358,6 +359,13 @@ func (x *Directory) GetFormerDestinations() []*Destination {
 		return x.FormerDestinations
 	}
 	return nil
+}
+
+func (x *Directory) GetProofsOnly() bool {
+	if x != nil {
+		return x.ProofsOnly
+	}
+	return false
 }
 
 type Node struct {
@@ -1064,7 +1072,7 @@ type Provider struct {
 	GroupsClaim   string                 `protobuf:"bytes,4,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"`    // "groups" by default
 	AllowGroups   []string               `protobuf:"bytes,5,rep,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"`    // who may log in; "*" is anyone whom the provider knows
 	Scopes        []string               `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`                                 // besides openid
-	ClientSecret  string                 `protobuf:"bytes,7,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"` // for a provider that gives public clients no groups; only matchmakers and admins have it
+	ClientSecret  string                 `protobuf:"bytes,7,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"` // for a provider that gives public clients no groups; only matchmakers have it
 	Brokered      bool                   `protobuf:"varint,8,opt,name=brokered,proto3" json:"brokered,omitempty"`                            // only from GetProvider: there is a secret, so the caller must use BeginDevice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1535,6 +1543,9 @@ type Key struct {
 	Audience      string                 `protobuf:"bytes,1,opt,name=audience,proto3" json:"audience,omitempty"`
 	Id            uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Secret        []byte                 `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	Public        []byte                 `protobuf:"bytes,4,opt,name=public,proto3" json:"public,omitempty"`                                    // Ed25519: checks the matchmakers' proofs
+	Token         string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`                                      // the server's own, for its peers
+	ReceiptSecret []byte                 `protobuf:"bytes,6,opt,name=receipt_secret,json=receiptSecret,proto3" json:"receipt_secret,omitempty"` // of this store alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1590,6 +1601,27 @@ func (x *Key) GetSecret() []byte {
 	return nil
 }
 
+func (x *Key) GetPublic() []byte {
+	if x != nil {
+		return x.Public
+	}
+	return nil
+}
+
+func (x *Key) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Key) GetReceiptSecret() []byte {
+	if x != nil {
+		return x.ReceiptSecret
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=tess.v1.Role" json:"role,omitempty"`
@@ -1601,6 +1633,7 @@ type JoinRequest struct {
 	Host          string                 `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`              // another name for the host of address
 	Fallback      bool                   `protobuf:"varint,8,opt,name=fallback,proto3" json:"fallback,omitempty"`     // the caller's folder has another token, so this one must not put out a server that has a later one
 	Folder        *ServerFolder          `protobuf:"bytes,9,opt,name=folder,proto3" json:"folder,omitempty"`          // of a store
+	Proves        bool                   `protobuf:"varint,670,opt,name=proves,proto3" json:"proves,omitempty"`       // it shows the tokens that it is granted, and checks proofs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1729,13 @@ func (x *JoinRequest) GetFolder() *ServerFolder {
 		return x.Folder
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetProves() bool {
+	if x != nil {
+		return x.Proves
+	}
+	return false
 }
 
 // ServerFolder is where a server has found its --dir.
@@ -1958,6 +1998,7 @@ type NodeStatus struct {
 	Displaced            string                 `protobuf:"bytes,46,opt,name=displaced,proto3" json:"displaced,omitempty"`                                                                                                    // the problem, if another process has taken its name
 	Unreached            bool                   `protobuf:"varint,47,opt,name=unreached,proto3" json:"unreached,omitempty"`                                                                                                   // of a relay or cache: its own address refuses it, and nobody has called it there
 	TakesLent            bool                   `protobuf:"varint,340,opt,name=takes_lent,json=takesLent,proto3" json:"takes_lent,omitempty"`                                                                                 // it can verify a capability with Claims.lent_to
+	Proves               bool                   `protobuf:"varint,670,opt,name=proves,proto3" json:"proves,omitempty"`                                                                                                        // it has been granted its own tokens, and checks proofs
 	Delivers             bool                   `protobuf:"varint,270,opt,name=delivers,proto3" json:"delivers,omitempty"`                                                                                                    // a store that can copy objects to destinations, and read them from there
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -2122,6 +2163,13 @@ func (x *NodeStatus) GetUnreached() bool {
 func (x *NodeStatus) GetTakesLent() bool {
 	if x != nil {
 		return x.TakesLent
+	}
+	return false
+}
+
+func (x *NodeStatus) GetProves() bool {
+	if x != nil {
+		return x.Proves
 	}
 	return false
 }
@@ -3375,7 +3423,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12NoteBackupResponse\"\x13\n" +
 	"\x11GetPathKeyRequest\"!\n" +
 	"\aPathKey\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xc7\x03\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xe9\x03\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -3389,7 +3437,9 @@ const file_api_grid_proto_rawDesc = "" +
 	"denialsMac\x122\n" +
 	"\twithdrawn\x18\xfc\x02 \x03(\v2\x13.tess.v1.WithdrawalR\twithdrawn\x12/\n" +
 	"\x13retired_site_tokens\x18\xfd\x02 \x03(\tR\x11retiredSiteTokens\x12F\n" +
-	"\x13former_destinations\x18\x86\x03 \x03(\v2\x14.tess.v1.DestinationR\x12formerDestinations\"\xec\x01\n" +
+	"\x13former_destinations\x18\x86\x03 \x03(\v2\x14.tess.v1.DestinationR\x12formerDestinations\x12 \n" +
+	"\vproofs_only\x18\x9e\x05 \x01(\bR\n" +
+	"proofsOnly\"\xec\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -3455,7 +3505,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\rmax_log_bytes\x18\n" +
 	" \x01(\x03R\vmaxLogBytes\x12\x16\n" +
 	"\x06copies\x18\x14 \x01(\rR\x06copies\x12%\n" +
-	"\x0ekeep_outputs_s\x18\x8e\x02 \x01(\x01R\fkeepOutputsS\"\xfd\x01\n" +
+	"\x0ekeep_outputs_s\x18\x8e\x02 \x01(\x01R\fkeepOutputsS\"\x82\x02\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -3463,8 +3513,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"user_claim\x18\x03 \x01(\tR\tuserClaim\x12!\n" +
 	"\fgroups_claim\x18\x04 \x01(\tR\vgroupsClaim\x12!\n" +
 	"\fallow_groups\x18\x05 \x03(\tR\vallowGroups\x12\x16\n" +
-	"\x06scopes\x18\x06 \x03(\tR\x06scopes\x12#\n" +
-	"\rclient_secret\x18\a \x01(\tR\fclientSecret\x12\x1a\n" +
+	"\x06scopes\x18\x06 \x03(\tR\x06scopes\x12(\n" +
+	"\rclient_secret\x18\a \x01(\tB\x03\x80\x01\x01R\fclientSecret\x12\x1a\n" +
 	"\bbrokered\x18\b \x01(\bR\bbrokered\";\n" +
 	"\x12GetProviderRequest\x12%\n" +
 	"\x0eknows_brokered\x18\x01 \x01(\bR\rknowsBrokered\"\x14\n" +
@@ -3492,11 +3542,14 @@ const file_api_grid_proto_rawDesc = "" +
 	"Invitation\x12 \n" +
 	"\vmatchmakers\x18\x01 \x03(\tR\vmatchmakers\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"I\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\x9e\x01\n" +
 	"\x03Key\x12\x1a\n" +
 	"\baudience\x18\x01 \x01(\tR\baudience\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xbd\x02\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
+	"\x06public\x18\x04 \x01(\fR\x06public\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\x12%\n" +
+	"\x0ereceipt_secret\x18\x06 \x01(\fR\rreceiptSecret\"\xd6\x02\n" +
 	"\vJoinRequest\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -3509,7 +3562,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\adenials\x18\x06 \x01(\v2\x12.tess.v1.DirectoryR\adenials\x12\x12\n" +
 	"\x04host\x18\a \x01(\tR\x04host\x12\x1a\n" +
 	"\bfallback\x18\b \x01(\bR\bfallback\x12-\n" +
-	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\"~\n" +
+	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\x12\x17\n" +
+	"\x06proves\x18\x9e\x05 \x01(\bR\x06proves\"~\n" +
 	"\fServerFolder\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\fR\x05mount\x12\x14\n" +
@@ -3529,7 +3583,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x84\x06\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x9d\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3556,7 +3610,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\tdisplaced\x18. \x01(\tR\tdisplaced\x12\x1c\n" +
 	"\tunreached\x18/ \x01(\bR\tunreached\x12\x1e\n" +
 	"\n" +
-	"takes_lent\x18\xd4\x02 \x01(\bR\ttakesLent\x12\x1b\n" +
+	"takes_lent\x18\xd4\x02 \x01(\bR\ttakesLent\x12\x17\n" +
+	"\x06proves\x18\x9e\x05 \x01(\bR\x06proves\x12\x1b\n" +
 	"\bdelivers\x18\x8e\x02 \x01(\bR\bdelivers\x1a>\n" +
 	"\x10SavesRestOnEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 )
 
 // A guard is an endpoint and the only tokens that it may let in.
@@ -95,9 +98,14 @@ func TestEveryEndpointRefusesWrongTokens(t *testing.T) {
 		t.Fatal(err)
 	}
 	keys := auth.NewKeyring(identity.Grant.Keys)
+	// With a matchmaker's certificate, a server's token is judged by its role alone.
+	dialer, key := must(dial.New(identity.Ca, "")), must(x509.ParsePKCS8PrivateKey(identity.PrivateKey))
+	dialer.Show(func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &tls.Certificate{Certificate: [][]byte{identity.Grant.Certificate}, PrivateKey: key}, nil
+	})
 	clients := map[string]*http.Client{}
 	for _, p := range g.Processes() {
-		clients[p.Name] = &http.Client{Transport: g.Admin.Dialer().Bulk(api.ParseRole(p.Role))}
+		clients[p.Name] = &http.Client{Transport: dialer.Bulk(api.ParseRole(p.Role))}
 		defer clients[p.Name].CloseIdleConnections()
 	}
 	for endpoint, d := range guards(t) {

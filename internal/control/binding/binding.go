@@ -29,6 +29,7 @@ type Builder struct {
 
 	r         pebble.Reader
 	keys      *auth.Keyring
+	batch     *auth.Batch // so that a binding takes one signature
 	directory *api.Directory
 	tasks     map[uint64]*queue.View
 	inputs    map[uint64]*api.Input
@@ -40,7 +41,11 @@ type Builder struct {
 // NewBuilder returns a builder that lasts as long as r. With nil keys its bindings have no capabilities.
 func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *Builder {
 	distrusted := sync.OnceValues(func() ([]string, error) { return registry.Distrusted(r, directory) })
-	return &Builder{distrusted: distrusted, r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}, brought: map[*queue.Info]brought{}}
+	b := &Builder{distrusted: distrusted, r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}, brought: map[*queue.Info]brought{}}
+	if keys != nil {
+		b.batch = keys.Batch()
+	}
+	return b
 }
 
 // Build returns an attempt's binding, parts of which are shared with others and must not be modified.
@@ -50,6 +55,7 @@ func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *
 func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) { return b.build(id, false) }
 
 func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
+	defer b.batch.Flush()
 	v, err := b.view(id.GetTask())
 	if err != nil {
 		return nil, err
@@ -95,9 +101,9 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 		}
 		output.MaxBytes = max(steps, 1)*settings.GetMaxOutputBytes() + 2*settings.GetMaxLogBytes() + 1<<20
 	}
-	binding.OutputCapability = b.keys.Sign(auth.Store, output)
+	b.batch.Sign(&binding.OutputCapability, auth.Store, output)
 	// Any output may have to be parked on the caches.
-	binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id, Stock: stock})
+	b.batch.Sign(&binding.CheckpointCapability, auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id, Stock: stock})
 	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
 		earlier, err := b.resumable(piece)
 		if err != nil {
@@ -152,7 +158,7 @@ func (b *Builder) piece(p *queue.Piece, final bool) *api.Piece {
 	for _, part := range piece.GetParts() {
 		name(part.GetRegion())
 		if part.GetRegion() == "" && piece.GetPartsCapability() == "" {
-			piece.PartsCapability = b.keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: api.JobObjects(job.Task.ID, job.Number)})
+			b.batch.Sign(&piece.PartsCapability, auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: api.JobObjects(job.Task.ID, job.Number)})
 		}
 	}
 	return piece
@@ -160,6 +166,7 @@ func (b *Builder) piece(p *queue.Piece, final bool) *api.Piece {
 
 // Describe returns the part of a whole job's binding that does not depend on the attempt.
 func (b *Builder) Describe(info *queue.Info, job *queue.Job) (*api.Binding, error) {
+	defer b.batch.Flush()
 	whole := &queue.Piece{Job: job, Needs: job.Needs, Room: job.Room, To: len(job.Files)}
 	return b.describe(info, whole)
 }
@@ -204,7 +211,7 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 	}
 	in := &api.Input{File: file}
 	if b.keys != nil {
-		in = b.keys.Input(file, 0)
+		b.batch.Sign(&in.Capability, auth.Data, auth.ReadsFile(file, 0))
 	}
 	b.inputs[id] = in
 	return in, nil

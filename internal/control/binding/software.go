@@ -42,6 +42,9 @@ func (b *Builder) tree(id uint64, u *api.Upload) (*api.Input, error) {
 	if in == nil {
 		return nil, err
 	}
+	if in.GetCapability() == "" {
+		b.batch.Flush()
+	}
 	tree := &api.Input{File: in.GetFile(), Capability: in.GetCapability()}
 	for _, object := range u.GetPacks() {
 		_, data, err := queue.ReadPack(b.r, object)

@@ -160,7 +160,7 @@ func (f *flow) describe(ctx context.Context, to *api.Destination, jobs []*api.Jo
 	for store, all := range byStore {
 		for loads := range slices.Chunk(all, orderObjects) {
 			group.Go(func() error {
-				consigned, err := f.p.send(ctx, store, &api.DeliveryOrder{Consignments: consignments(loads)})
+				consigned, err := f.p.send(ctx, store, &api.DeliveryOrder{Consignments: f.p.consignments(loads)})
 				mu.Lock()
 				defer mu.Unlock()
 				for i := 0; i < len(loads) && err == nil; i++ {

@@ -144,7 +144,7 @@ func (p *planner) serve(q *line) bool {
 		var consigned []*api.Consigned
 		order, err := f.order()
 		if err == nil {
-			order.Consignments = consignments(loads)
+			order.Consignments = p.consignments(loads)
 			consigned, err = p.send(f.ctx, q.store, order)
 		}
 		return func() {

@@ -148,9 +148,12 @@ func (svc *Service) inTurn(ctx context.Context, to *api.Destination, tried []str
 	return tried, cmp.Or(first, errNoCarrier)
 }
 
-func consignments(loads []*load) (all []*api.Consignment) {
+func (svc *Service) consignments(loads []*load) (all []*api.Consignment) {
+	grants := svc.Front.Node.Keys.Batch()
+	defer grants.Flush()
 	for _, l := range loads {
 		c := &api.Consignment{Stored: l.stored, Subfolder: results.JobFolder(l.job)}
+		grants.Sign(&c.Capability, auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: l.stored.GetObject()})
 		for _, holder := range l.holders {
 			c.Holders = append(c.Holders, holder.GetName())
 		}

@@ -66,7 +66,7 @@ func TestLargeReportsThatComeTogetherAllCommit(t *testing.T) {
 			report.Skipped = append(report.Skipped, &api.Skipped{Step: step, EndStep: step + 1, Inputs: []string{strings.Repeat("x", 4000)}, Reason: "bad"})
 		}
 		push.Asks = append(push.Asks, &api.Ask{
-			Pilot: &api.Claims{Name: name, Site: "s0", Region: "r0"}, Request: p.request(&api.SyncRequest{Reports: []*api.Report{report}, Leaving: true}),
+			Pilot: g.Session(name, "r0"), Request: p.request(&api.SyncRequest{Reports: []*api.Report{report}, Leaving: true}),
 		})
 	}
 	must(api.NewDispatchClient(g.relay.Control, dial.MatchmakerURL).Push(t.Context(), push))

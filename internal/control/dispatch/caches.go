@@ -302,7 +302,7 @@ func (s *Service) Orders(ctx context.Context, req *api.OrdersRequest) (*api.Orde
 	if err != nil && r.ctx.Err() == nil {
 		return &api.OrdersResponse{Generation: req.GetGeneration(), Seq: req.GetSeq()}, nil
 	}
-	return resp, err
+	return s.grantOrders(resp), err
 }
 
 // snapshotsArriving reports whether large caches are still telling a new leader what they hold.

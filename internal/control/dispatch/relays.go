@@ -88,6 +88,7 @@ func (r *reconciler) sweepRelays() {
 
 // Push implements api.DispatchHandler.
 func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResponse, error) {
+	req.Asks = slices.DeleteFunc(req.GetAsks(), func(a *api.Ask) bool { return !s.admits(a.GetPilot()) })
 	s.vetReports(ctx, req.GetAsks())
 	calls := callsOf(req.GetAsks())
 	return ask(ctx, s, func(r *reconciler) *api.PushResponse {

@@ -38,11 +38,18 @@ func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.Return
 	}
 	s.vetReports(ctx, asks)
 	verdicts, answer := make([]api.ReturnResponse_Verdict, len(asks)), make(chan bool, 1)
+	for i, sighting := range req.GetSightings() {
+		if !s.admits(sighting.GetPilot()) {
+			verdicts[i] = api.ReturnResponse_VERDICT_SETTLED
+		}
+	}
 	r.post(func() {
 		returns{r}.expectOthers()
 		r.hearRegion(auth.Caller(ctx).GetRegion())
 		for i, sighting := range req.GetSightings() {
-			returns{r}.take(auth.Caller(ctx), sighting, len(asks[i].GetRequest().GetHeld()) > 0, &verdicts[i])
+			if verdicts[i] != api.ReturnResponse_VERDICT_SETTLED {
+				returns{r}.take(auth.Caller(ctx), sighting, len(asks[i].GetRequest().GetHeld()) > 0, &verdicts[i])
+			}
 		}
 		r.log(&queue.Op{}, func(logged bool) { answer <- logged })
 	})

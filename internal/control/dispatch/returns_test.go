@@ -15,7 +15,7 @@ func handoutOf(task, random uint64, outcome api.Outcome, savedS float64) *api.Re
 func (g *grid) returnFrom(region string, reports ...*api.Report) []api.ReturnResponse_Verdict {
 	req := &api.ReturnRequest{}
 	for _, r := range reports {
-		req.Sightings = append(req.Sightings, &api.Sighting{Report: r, Incarnation: 99, Pilot: &api.Claims{Name: "gone", Site: "s0", Region: region}})
+		req.Sightings = append(req.Sightings, &api.Sighting{Report: r, Incarnation: 99, Pilot: g.Session("gone", region)})
 	}
 	return must(api.NewStocksClient(g.relay.Control, dial.MatchmakerURL).Return(g.t.Context(), req)).GetVerdicts()
 }

@@ -76,7 +76,7 @@ func (s stocks) logStock(ctx context.Context, region string, ids []schedule.JobI
 // by which a ticket offers work to reuse.
 func (s stocks) signer(ctx context.Context) string {
 	d := s.cfg.Node.Directory()
-	return fmt.Sprintf("%s/%.8x", auth.Caller(ctx).GetId(), sha256.Sum256(fmt.Append(nil, d.GetKeyIds(), d.GetRevoked(), s.mayLend())))
+	return fmt.Sprintf("%s/%.8x", auth.Caller(ctx).GetId(), sha256.Sum256(fmt.Append(nil, d.GetKeyIds(), d.GetProofsOnly(), d.GetRevoked(), s.mayLend())))
 }
 
 // mayLend reports whether no server is known to be of a release that would refuse a lent capability.

@@ -24,7 +24,7 @@ func (p *pilot) returned(report *api.Report) api.ReturnResponse_Verdict {
 }
 
 func (p *pilot) sighted(sighting *api.Sighting) api.ReturnResponse_Verdict {
-	sighting.Pilot, sighting.Incarnation = &api.Claims{Name: "p", Site: "s0", Region: "r0"}, p.id
+	sighting.Pilot, sighting.Incarnation = p.g.Session("p", "r0"), p.id
 	stocks := api.NewStocksClient(p.g.relay.Control, dial.MatchmakerURL)
 	return must(stocks.Return(p.g.t.Context(), &api.ReturnRequest{Sightings: []*api.Sighting{sighting}})).GetVerdicts()[0]
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestRightsToReadGoByTheGroupsTime(t *testing.T) {
-	keys := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, []byte("secret")))
+	keys := auth.NewKeyring(auth.DeriveKeys(1, []byte("secret")))
 	svc := &Server{Config: Config{Node: &node.Node{Keys: keys}, Log: replicatest.Start(t, map[byte]replica.Machine{})}}
 	rights := map[auth.Audience]string{}
 	synctest.Test(t, func(t *testing.T) { // its clock is years behind the log's

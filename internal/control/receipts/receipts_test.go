@@ -20,7 +20,7 @@ type store struct {
 }
 
 func newChecker(holdings string, stores ...store) (c *Checker, object []*api.Stored, questions *int) {
-	keys, stored, questions := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, []byte{1})), &api.Stored{Object: "task/1/0/1/"}, new(int)
+	keys, stored, questions := auth.NewKeyring(auth.DeriveKeys(1, []byte{1})), &api.Stored{Object: "task/1/0/1/"}, new(int)
 	stored.Receipts = []string{keys.ReceiptUnder(holdings, "a", stored), keys.ReceiptUnder(holdings, "b", stored)}
 	var nodes []*api.NodeState
 	answers, hearsay := map[string]storeclient.Holding{}, map[string][]bool{}

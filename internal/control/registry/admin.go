@@ -12,14 +12,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/secret"
 )
 
 // GetDirectory implements api.AdminHandler.
 func (s *Service) GetDirectory(ctx context.Context, _ *api.GetDirectoryRequest) (*api.Directory, error) {
 	state, err := s.latest(ctx)
-	return state.GetDirectory(), err
+	if err != nil || !s.Known(queue.Ruled) { // a leader of release 0.8 would take what hides a secret for a new one
+		return state.GetDirectory(), err
+	}
+	return secret.Hide(state.Directory), nil
 }
 
 // Apply implements api.AdminHandler.
@@ -196,6 +201,9 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 			}
 		}
 		next.retireOldKeys()
+		if req.Force && s.allProve() {
+			next.Directory.ProofsOnly = true
+		}
 		return nil
 	})
 	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds()}, err

@@ -63,7 +63,7 @@ func TestANewTokenEvictsNoRunningMatchmaker(t *testing.T) {
 	must(t, err)
 	member.Id = "second"
 	join := func(address string) error {
-		_, err := g.Registry.Join(auth.WithCaller(t.Context(), member), &api.JoinRequest{Role: member.Role, Address: address, PublicKey: public})
+		_, err := g.Registry.Join(auth.WithCaller(t.Context(), member), &api.JoinRequest{Role: member.Role, Address: address, PublicKey: public, Proves: true})
 		return err
 	}
 	if err := join("127.0.0.1:1"); connect.CodeOf(err) != connect.CodeUnavailable || len(g.Directory().Revoked) > 0 {

@@ -77,7 +77,7 @@ func TestOfABackupsRetiredKeyOnlyTheReprievedTokensAreTaken(t *testing.T) {
 	s.NodeTokens = map[string]string{"store": "own"}
 	token := func(id string) string { return s.Keyring().Sign(auth.Control, &api.Claims{Id: id}) }
 	own, other, nameless := token("own"), token("other"), token("")
-	forged := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, []byte("guess"))).Sign(auth.Control, &api.Claims{Id: "own"})
+	forged := auth.NewKeyring(auth.DeriveKeys(1, []byte("guess"))).Sign(auth.Control, &api.Claims{Id: "own"})
 	if bring(11, 1); s.trustsRetiredKey() {
 		t.Error("a key that was in use counts as retired")
 	}

@@ -55,7 +55,7 @@ func (s *State) reprieved(token string) *api.Claims {
 	if master == nil {
 		return nil
 	}
-	claims, err := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, id, master)).Signed(auth.Control, token)
+	claims, err := auth.NewKeyring(auth.DeriveKeys(id, master)).Signed(auth.Control, token)
 	if err != nil || !slices.Contains(s.Reprieve.Tokens, claims.GetId()) {
 		return nil
 	}

@@ -86,7 +86,7 @@ func TestOnlyMatchmakersAreSentTheClientSecret(t *testing.T) {
 	must(t, err)
 	for _, role := range []api.Role{api.Role_ROLE_ORIGIN, api.Role_ROLE_MATCHMAKER} {
 		ctx := auth.WithCaller(t.Context(), &api.Claims{Role: role, Name: "new-" + role.Word(), Id: role.Word()})
-		grant, err := g.Registry.Join(ctx, &api.JoinRequest{Role: role, Address: g.Matchmaker.Address, PublicKey: public})
+		grant, err := g.Registry.Join(ctx, &api.JoinRequest{Role: role, Address: g.Matchmaker.Address, PublicKey: public, Proves: true})
 		must(t, err)
 		watched, err := g.Registry.Watch(ctx, new(api.WatchRequest))
 		must(t, err)

@@ -40,6 +40,8 @@ type Service struct {
 	heard     map[string]report
 	displaced map[string]report    // the last from a process whose name another has taken
 	entered   map[string]time.Time // when a pilot of each site last asked for a session
+
+	upgrade upgrade
 }
 
 // report is a server's last word to this member.
@@ -116,6 +118,9 @@ func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*S
 // Join implements api.GridHandler.
 func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, error) {
 	caller, members := auth.Caller(ctx), s.log.Status().Members
+	if !req.Proves && s.machine.State().Directory.GetProofsOnly() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is of release 0.8 or older, and this grid takes only servers of 0.9 or later: upgrade it", caller.GetName()))
+	}
 	for _, m := range members { // admitting the caller would revoke that member's token
 		if m.Name == caller.GetName() && m.Healthy && m.Address != req.Address && s.machine.State().NodeTokens[m.Name] != caller.GetId() {
 			return nil, unavailable(fmt.Errorf("matchmaker %s is running at %s", m.Name, m.Address))
@@ -197,6 +202,11 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 			return nil
 		}
 		if state, err = s.change(ctx, learn); err != nil {
+			return nil, err
+		}
+	}
+	if !state.Directory.GetProofsOnly() && s.outgrewSharedKeys(state.Directory) {
+		if state, err = s.change(ctx, func(next *State) error { next.Directory.ProofsOnly = true; return nil }); err != nil {
 			return nil, err
 		}
 	}

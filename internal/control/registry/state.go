@@ -25,7 +25,7 @@ func NewState(layout *api.Layout) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &State{Version: stateVersion, Directory: &api.Directory{Epoch: 1}, CaCertificate: ca.Certificate, CaKey: ca.Key}
+	s := &State{Version: stateVersion, Directory: &api.Directory{Epoch: 1, ProofsOnly: true}, CaCertificate: ca.Certificate, CaKey: ca.Key}
 	s.addKey()
 	return s, s.setLayout(layout)
 }
@@ -50,16 +50,14 @@ func (s *State) retireKeysBefore(oldest uint32) {
 	s.Directory.KeyIds = slices.DeleteFunc(s.Directory.KeyIds, func(id uint32) bool { return id < oldest })
 }
 
-func (s *State) keys(role api.Role) []*api.Key {
+// Keyring holds all the grid's keys.
+func (s *State) Keyring() *auth.Keyring {
 	var keys []*api.Key
 	for _, id := range s.Directory.KeyIds {
-		keys = append(keys, auth.DeriveKeys(role, id, s.Masters[id])...)
+		keys = append(keys, auth.DeriveKeys(id, s.Masters[id])...)
 	}
-	return keys
+	return auth.NewKeyring(keys)
 }
-
-// Keyring holds all the grid's keys.
-func (s *State) Keyring() *auth.Keyring { return auth.NewKeyring(s.keys(api.Role_ROLE_MATCHMAKER)) }
 
 // Issue makes a token for a person, a robot, a site or a server.
 func (s *State) Issue(req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
@@ -205,11 +203,11 @@ func (s *State) Grant(claims *api.Claims, req *api.JoinRequest) (*api.Grant, err
 	if err != nil {
 		return nil, err
 	}
-	lasting := proto.CloneOf(claims)
+	keys, lasting := s.Keyring(), proto.CloneOf(claims)
 	lasting.ExpiresMs = 0
 	return &api.Grant{
-		Role: claims.Role, Name: claims.Name, Certificate: certificate, Keys: s.keys(claims.Role),
-		Directory: s.directoryFor(claims.Role), Token: s.Keyring().Sign(auth.Control, lasting),
+		Role: claims.Role, Name: claims.Name, Certificate: certificate, Keys: keys.Grant(claims),
+		Directory: s.directoryFor(claims.Role), Token: keys.Sign(auth.Control, lasting),
 	}, nil
 }
 

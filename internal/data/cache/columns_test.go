@@ -30,6 +30,12 @@ func (r *region) addData(data []byte) *file {
 
 func (r *region) addTree() *file { return r.addData(rootfiletest.Tree(r.t, r.lastID, 4)) }
 
+// granting adds what the leader gives with an order to borrow.
+func (r *region) granting(orders *api.OrdersResponse) *api.OrdersResponse {
+	orders.Stage[0].File = r.Granted(orders.GetStage()[0].GetFile())
+	return orders
+}
+
 func byColumn(f *file, from string, selections ...*api.Selection) *api.OrdersResponse {
 	stage := &api.Stage{File: f.entry, Parts: content.AllParts, FromRegion: from}
 	for _, s := range selections {
@@ -169,7 +175,7 @@ func TestColumnsAreLentWithNoOrigin(t *testing.T) {
 	l.lenders[0].stager.obey(byColumn(f, "", s))
 	waittest.Until(t, "the lender's order", func() bool { return len(l.lenders[0].stager.history()) == 1 })
 	l.origins[0].stop()
-	l.planner.orders <- byColumn(f, "r1", s)
+	l.planner.orders <- l.granting(byColumn(f, "r1", s))
 	waittest.Until(t, "the loan", l.planner.hasColumns(f, s))
 	if size, got := l.wantOnly(f, s), l.borrower.stats().GetRegionBytes(); got != size {
 		t.Errorf("it borrowed %d bytes, for columns of %d", got, size)
@@ -238,6 +244,6 @@ func TestAnOriginThatHangsHoldsUpNoLoan(t *testing.T) {
 		l.planner.orders <- byColumn(l.addData(padded), "", s)
 	}
 	waittest.Until(t, "every helper to wait", func() bool { return hung.Load() >= maxHelpers })
-	l.planner.orders <- byColumn(lent, "r1", s)
+	l.planner.orders <- l.granting(byColumn(lent, "r1", s))
 	waittest.Until(t, "the loan", l.planner.hasColumns(lent, s))
 }

@@ -18,6 +18,9 @@ var errNotHeld = fmt.Errorf("%w: this cache does not hold the block", content.Er
 // region, or its owner in another.
 func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Sender) error {
 	entry, err := content.Entry(req)
+	if err == nil && auth.Caller(ctx).GetRegion() != c.node.Region { // what a region holds has been granted to that region
+		err = c.node.CheckGranted(entry)
+	}
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (l *loan) held(size, blocks int) *file {
 func (l *loan) order(files ...*file) {
 	orders := &api.OrdersResponse{}
 	for _, f := range files {
-		orders.Stage = append(orders.Stage, &api.Stage{File: f.entry, Parts: content.AllParts, FromRegion: "r1"})
+		orders.Stage = append(orders.Stage, &api.Stage{File: l.Granted(f.entry), Parts: content.AllParts, FromRegion: "r1"})
 	}
 	l.planner.orders <- orders
 	l.planner.orders <- &api.OrdersResponse{} // taken only once the last has been obeyed
@@ -211,7 +211,7 @@ func TestLenderThatLiesOrStallsCostsOnlyTime(t *testing.T) {
 func TestRegionsOrderedToCopyFromEachOtherUseTheOrigin(t *testing.T) {
 	l := newLoan(t, longLease, "l0")
 	f := l.add(30 * block)
-	l.lenders[0].stager.obey(&api.OrdersResponse{Stage: []*api.Stage{{File: f.entry, Parts: content.AllParts, FromRegion: "r0"}}})
+	l.lenders[0].stager.obey(&api.OrdersResponse{Stage: []*api.Stage{{File: l.Granted(f.entry), Parts: content.AllParts, FromRegion: "r0"}}})
 	l.order(f)
 	l.staged(f)
 	if sent := f.sent.Load(); sent > 60*block {
@@ -223,7 +223,7 @@ func TestOnlyCachesBorrowAndNoneCanDropACopy(t *testing.T) {
 	l := newLoan(t, longLease, "l0")
 	f, lender := l.held(2*block, 2), l.lenders[0]
 	ask := func(entry *api.File, token string, count int64) error {
-		fetch, err := content.NewFetch(entry, "")
+		fetch, err := content.NewFetch(l.Granted(entry), "")
 		must(t, err)
 		fetch.Address, fetch.Count, fetch.Patience = lender.node.Address, count*content.WideBlocks, time.Minute
 		client := dial.WithToken(l.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return token })

@@ -18,8 +18,11 @@ import (
 )
 
 // authorize checks that the input's token may read its file, and reports whether it is another cache's.
-func (c *Cache) authorize(in *api.Input) (peer bool, err error) {
+func (c *Cache) authorize(ctx context.Context, in *api.Input) (peer bool, err error) {
 	claims, err := c.node.Authorize(in.GetCapability(), auth.Data, api.Role_ROLE_CAPABILITY, api.Role_ROLE_CACHE)
+	if err == nil {
+		err = c.node.CheckCaller(ctx, claims)
+	}
 	switch {
 	case err != nil && connect.CodeOf(err) == connect.CodeUnavailable:
 		return false, err
@@ -48,7 +51,7 @@ func checkRange(entry *api.File, first, count int64) error {
 }
 
 func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.Reply) error {
-	peer, err := c.authorize(req.GetInput())
+	peer, err := c.authorize(ctx, req.GetInput())
 	if err != nil {
 		return err
 	}
@@ -56,6 +59,9 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 		return errOtherView
 	}
 	entry := req.GetInput().GetFile()
+	if !peer && entry != nil { // whoever the file is fetched from may ask for it
+		entry.Capability = req.GetInput().GetCapability()
+	}
 	if entry.UncheckedEmpty() && req.GetCount() == 0 {
 		return c.serveEmpty(ctx, entry, reply)
 	}

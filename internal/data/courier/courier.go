@@ -211,7 +211,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 	id := storeclient.ID{Key: c.GetStored().GetObject(), Hash: parcel.HashFrom(c.GetStored().GetManifestHash())}
 	from := func(offset, length int64) (io.ReadCloser, error) {
 		r := &resuming{offset: offset, length: length, patience: t.patience(), moved: t.moved, open: func(offset, length int64, patience time.Duration) (io.ReadCloser, error) {
-			return t.fetch(ctx, id, c.GetHolders(), offset, length, patience)
+			return t.fetch(ctx, id, c, offset, length, patience)
 		}}
 		if err := r.reopen(); err != nil {
 			return nil, err
@@ -301,15 +301,14 @@ func isCut(f destination.File) (bool, error) {
 }
 
 // fetch reads an object from another store, for a destination that none of its holders can reach.
-func (c *Courier) fetch(ctx context.Context, id storeclient.ID, holders []string, offset, length int64, patience time.Duration) (_ io.ReadCloser, failure error) {
-	token := c.node.Keys.SignOldest(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: id.Key})
-	for _, name := range holders {
+func (c *Courier) fetch(ctx context.Context, id storeclient.ID, granted *api.Consignment, offset, length int64, patience time.Duration) (_ io.ReadCloser, failure error) {
+	for _, name := range granted.GetHolders() {
 		req, err := http.NewRequestWithContext(ctx, http.MethodGet,
 			"https://"+c.node.Directory().Node(name).GetAddress()+storeclient.ObjectPath+storeclient.Query(id.Key, id.Hash), nil)
 		if err != nil {
 			return nil, err
 		}
-		auth.SetBearer(req, token)
+		auth.SetBearer(req, granted.GetCapability())
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 		resp, err := c.peers.Do(req, patience)
 		if err == nil && resp.StatusCode == http.StatusPartialContent {

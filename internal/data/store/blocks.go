@@ -65,6 +65,9 @@ func (t *memberTrees) get(key string, build func() (member, error)) (member, err
 // blocks serves a catalogue entry that lies in an object, as an origin serves one in its archive.
 func (s *server) blocks(ctx context.Context, req content.Request, out *content.Sender) error {
 	file, err := content.Entry(req)
+	if err == nil {
+		err = s.CheckGranted(file)
+	}
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,9 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	if err := json.NewDecoder(io.LimitReader(r.Body, 4<<20)).Decode(&ids); err != nil {
 		return nil, refuse(http.StatusBadRequest, "want a list of objects: %v", err)
 	}
+	if query := r.URL.Query(); (query.Has("abandon") || query.Has("audited")) && s.Directory().Node(auth.Caller(r.Context()).GetName()).GetRole() != api.Role_ROLE_MATCHMAKER {
+		return nil, refuse(http.StatusForbidden, "only a matchmaker says what the log refers to")
+	}
 	var audited storeclient.Generations
 	if json.Unmarshal([]byte(r.URL.Query().Get("audited")), &audited) == nil {
 		s.audited.Store(&audited)

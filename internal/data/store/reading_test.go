@@ -185,7 +185,7 @@ func TestAStoreAsksForAnAuditOnceARestoreHasLiftedTombstones(t *testing.T) {
 		after = g.inspect("", false)[name]
 		return after.Standing != nil && after.Standing.Revived && after.Generation != before.Generation
 	})
-	g.client.Remember(t.Context(), g.stores[0].Token(auth.Store), g.Directory().Servers(api.Role_ROLE_STORE, ""), storeclient.Generations{name: after.Generation})
+	g.client.Remember(t.Context(), g.Keyring().Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_STORE, Name: g.Matchmaker.Name}), g.Directory().Servers(api.Role_ROLE_STORE, ""), storeclient.Generations{name: after.Generation})
 	waittest.Until(t, "the audit has been taken", func() bool { s := g.inspect("", false)[name].Standing; return s != nil && !s.Revived })
 }
 

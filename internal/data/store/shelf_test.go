@@ -54,7 +54,7 @@ func TestACacheIsToldToComeBackWhileADestinationIsFrozen(t *testing.T) {
 
 	fetch := func(mayDelay bool) error {
 		entry := &api.File{Id: 7, Object: stored.Object, Path: "skim", Size: int64(len(data)), Hash: p.Files[0].Hash[:]}
-		f, err := content.NewFetch(entry, g.Matchmaker.Keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CACHE}))
+		f, err := content.NewFetch(g.Granted(entry), g.Matchmaker.Keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CACHE}))
 		check(t, err)
 		f.Address, f.Count, f.Patience, f.MayDelay = g.stores[0].Address, 1, time.Minute, mayDelay
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

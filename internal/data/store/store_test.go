@@ -306,7 +306,7 @@ func TestMembersAreServedAsProvedBlocks(t *testing.T) {
 	client := &http.Client{Transport: g.Matchmaker.Dialer.Bulk(api.Role_ROLE_STORE)}
 	defer client.CloseIdleConnections()
 	fetch := func(s *testStore) (got []byte, err error) {
-		f, err := content.NewFetch(entry, g.Matchmaker.Keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CACHE}))
+		f, err := content.NewFetch(g.Granted(entry), g.Matchmaker.Keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CACHE}))
 		check(t, err)
 		f.Address, f.First, f.Count, f.Patience = s.Address, 2, 4, time.Minute
 		err = f.Do(t.Context(), client, func(_ content.File, b content.Block) error {

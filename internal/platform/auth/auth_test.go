@@ -15,9 +15,9 @@ import (
 func ring(role api.Role, ids ...uint32) *Keyring {
 	var keys []*api.Key
 	for _, id := range ids {
-		keys = append(keys, DeriveKeys(role, id, []byte{byte(id)})...)
+		keys = append(keys, DeriveKeys(id, []byte{byte(id)})...)
 	}
-	return NewKeyring(keys)
+	return NewKeyring(NewKeyring(keys).Grant(&api.Claims{Role: role, Name: "own"}))
 }
 
 func TestVerify(t *testing.T) {
@@ -60,7 +60,7 @@ func TestAlteredTokenIsRefused(t *testing.T) {
 }
 
 func TestCheckStored(t *testing.T) {
-	keys := ring(api.Role_ROLE_STORE, 1)
+	keys := ring(api.Role_ROLE_MATCHMAKER, 1)
 	stored := &api.Stored{Object: "task/1/2/3/", ManifestHash: []byte("h"), Size: 5}
 	a, b := keys.Receipt("a", stored), keys.Receipt("b", stored)
 	otherContent := keys.Receipt("b", &api.Stored{Object: stored.Object, ManifestHash: []byte("x"), Size: 5})

@@ -13,7 +13,7 @@ import (
 // token behind them is revoked or expires, or its user is banned.
 func (k *Keyring) For(holder *api.Claims) *Keyring {
 	bound := &Keyring{holder: holder}
-	bound.keys.Store(k.keys.Load())
+	bound.ring.Store(k.ring.Load())
 	return bound
 }
 
@@ -38,8 +38,12 @@ func earliest(a, b int64) int64 {
 
 // Input pairs a file with a capability to read it through the caches until expiresMs (0 is for ever).
 func (k *Keyring) Input(file *api.File, expiresMs int64) *api.Input {
-	claims := &api.Claims{Role: api.Role_ROLE_CAPABILITY, FileDigest: file.Digest(), ExpiresMs: expiresMs}
-	return &api.Input{File: file, Capability: k.Sign(Data, claims)}
+	return &api.Input{File: file, Capability: k.Sign(Data, ReadsFile(file, expiresMs))}
+}
+
+// ReadsFile is what the capability of an Input says.
+func ReadsFile(file *api.File, expiresMs int64) *api.Claims {
+	return &api.Claims{Role: api.Role_ROLE_CAPABILITY, FileDigest: file.Digest(), ExpiresMs: expiresMs}
 }
 
 // Receipt is the named store's word that it has synced the object.

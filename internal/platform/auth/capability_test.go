@@ -9,7 +9,7 @@ import (
 )
 
 func TestACapabilityEndsWithItsHoldersRight(t *testing.T) {
-	keys := NewKeyring(DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, []byte("master")))
+	keys := NewKeyring(DeriveKeys(1, []byte("master")))
 	past, future := time.Now().Add(-time.Hour).UnixMilli(), time.Now().Add(time.Hour).UnixMilli()
 	d := &api.Directory{Revoked: []string{"gone"}, Banned: []string{"eve", "admin"}, Robots: []string{"ci"}}
 	const user, admin, pilot = api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_PILOT
@@ -39,7 +39,7 @@ func TestACapabilityEndsWithItsHoldersRight(t *testing.T) {
 }
 
 func TestARenewedSessionStillEndsWithItsSitesToken(t *testing.T) {
-	keys := NewKeyring(DeriveKeys(api.Role_ROLE_RELAY, 1, []byte("master")))
+	keys := NewKeyring(DeriveKeys(1, []byte("master")))
 	session := keys.Sign(Relay, &api.Claims{Role: api.Role_ROLE_PILOT, EndsMs: 1, ExpiresMs: time.Now().Add(time.Hour).UnixMilli()})
 	if _, err := keys.Verify(Relay, session); !errors.Is(err, ErrExpired) {
 		t.Errorf("got %v", err)

@@ -1,17 +1,16 @@
 // Package auth makes and checks the grid's credentials: bearer tokens, invitations and certificates.
 //
-// A token is claims and an HMAC under the key of one audience. A server holds only the keys of the
-// audiences that it serves, so it checks tokens offline and cannot make any for other servers.
+// Any server checks tokens offline, and only matchmakers can make them. proof.go says how.
 package auth
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash"
 	"slices"
 	"strings"
@@ -71,14 +70,42 @@ const (
 
 // A Keyring holds a server's keys. It is safe for concurrent use and stays current through a rotation.
 type Keyring struct {
-	keys      atomic.Pointer[[]*key]
+	ring      atomic.Pointer[keySet]
+	checked   *checked
 	holder    *api.Claims // see For
 	reprieved atomic.Pointer[func(token string) *api.Claims]
+}
+
+// A keySet is the keys of one moment, newest first.
+type keySet struct {
+	keys     []*key
+	tolerant bool // of tokens without a proof
+	checked  *checked
+}
+
+func (r *keySet) find(a Audience, id uint32) *key {
+	for _, k := range r.keys {
+		if k.Audience == string(a) && k.Id == id {
+			return k
+		}
+	}
+	return nil
+}
+
+func (r *keySet) oldest(a Audience) *key {
+	for _, k := range slices.Backward(r.keys) {
+		if k.Audience == string(a) {
+			return k
+		}
+	}
+	panic("auth: this server has no key for " + a)
 }
 
 // A key keeps its HMAC states, which cost more to set up than to use.
 type key struct {
 	*api.Key
+	public ed25519.PublicKey
+	signer *signer // only a matchmaker's has one
 	states sync.Pool
 }
 
@@ -94,60 +121,60 @@ func (k *key) appendMAC(dst, data []byte) []byte {
 	return h.Sum(dst)
 }
 
-// NewKeyring returns a keyring with the keys, which come newest first.
+// NewKeyring returns a keyring with the keys, which come newest first. It demands proofs.
 func NewKeyring(keys []*api.Key) *Keyring {
-	k := new(Keyring)
-	k.Replace(keys)
+	k := &Keyring{checked: new(checked)}
+	k.Replace(keys, true)
 	return k
 }
 
-// Replace swaps in new keys, newest first.
-func (k *Keyring) Replace(keys []*api.Key) {
-	held := make([]*key, len(keys))
+// Replace swaps in new keys, newest first, and the directory's word on proofs.
+func (k *Keyring) Replace(keys []*api.Key, proofsOnly bool) {
+	r, signers := &keySet{keys: make([]*key, len(keys)), tolerant: !proofsOnly, checked: k.checked}, map[uint32]*signer{}
 	for i := range keys {
-		held[i] = &key{Key: keys[i]}
+		if r.keys[i] = (&key{Key: keys[i], public: keys[i].GetPublic()}); keys[i].GetAudience() == string(Control) {
+			signers[keys[i].GetId()] = newSigner(r.keys[i])
+		}
 	}
-	k.keys.Store(&held)
+	for _, key := range r.keys {
+		if key.signer = signers[key.Id]; key.signer != nil {
+			key.public = key.signer.public()
+		}
+	}
+	k.ring.Store(r)
 }
 
 // Reprieve has the keyring also take the control tokens for which claims returns any, though it lacks their key.
 func (k *Keyring) Reprieve(claims func(token string) *api.Claims) { k.reprieved.Store(&claims) }
 
-// DeriveKeys computes a role's keys from one of the grid's master secrets.
-func DeriveKeys(role api.Role, id uint32, master []byte) []*api.Key {
+// DeriveKeys computes a matchmaker's keys from one of the grid's master secrets.
+func DeriveKeys(id uint32, master []byte) []*api.Key {
 	var keys []*api.Key
-	for _, a := range Audiences(role) {
+	for _, a := range Audiences(api.Role_ROLE_MATCHMAKER) {
 		keys = append(keys, &api.Key{Audience: string(a), Id: id, Secret: mac(master, []byte(a))})
 	}
 	return keys
 }
 
 // Sign makes a token with the audience's newest key. It panics if this server's role has no such key.
-func (k *Keyring) Sign(a Audience, claims *api.Claims) string {
-	if k.holder != nil {
-		claims = madeFor(k.holder, claims)
-	}
-	keys := *k.keys.Load()
-	return sign(keys[slices.IndexFunc(keys, func(key *key) bool { return key.Audience == string(a) })], claims)
+// Only a matchmaker's has a proof, but for a store's own receipt.
+func (k *Keyring) Sign(a Audience, claims *api.Claims) (token string) {
+	b := k.Batch()
+	b.Sign(&token, a, claims)
+	b.Flush()
+	return token
 }
 
 // SignOldest makes a token that a peer accepts even if it has missed the newest rotation.
 func (k *Keyring) SignOldest(a Audience, claims *api.Claims) string {
-	var oldest *key
-	for _, key := range *k.keys.Load() {
-		if key.Audience == string(a) {
-			oldest = key
-		}
-	}
-	return sign(oldest, claims)
+	return k.signWith(k.ring.Load().oldest(a), claims)
 }
 
-func sign(key *key, claims *api.Claims) string {
-	body, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(make([]byte, 0, 128), key.Id), claims)
-	if err != nil {
-		panic(fmt.Sprintf("auth: claims hold text that is not UTF-8: %v", err))
-	}
-	return tokenPrefix + base64.RawURLEncoding.EncodeToString(key.appendMAC(body, body))
+func (k *Keyring) signWith(key *key, claims *api.Claims) (token string) {
+	b := k.Batch()
+	b.add(&token, key, claims)
+	b.Flush()
+	return token
 }
 
 // Verify returns the claims of a good, unexpired token of the audience.
@@ -165,13 +192,13 @@ func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, newest := binary.BigEndian.Uint32(signed), uint32(0)
-	for _, key := range *k.keys.Load() {
+	r, id, newest := k.ring.Load(), binary.BigEndian.Uint32(signed), uint32(0)
+	for _, key := range r.keys {
 		if key.Audience != string(a) {
 			continue
 		}
 		newest = max(newest, key.Id)
-		if key.Id == id && hmac.Equal(sum, key.signature(signed, claims.GetLentTo())) {
+		if key.Id == id && hmac.Equal(sum, key.signature(signed, claims.GetLentTo())) && (a == Control || r.tolerant || r.proven(key, claims, signed)) {
 			if endsWithKey(claims.GetRole()) {
 				claims.KeyId = min(cmp.Or(claims.GetKeyId(), id), id)
 			}

@@ -4,6 +4,7 @@ package dial
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
@@ -29,6 +30,7 @@ type Dialer struct {
 	roots  *x509.CertPool
 	clocks []func() time.Time // by any of which a certificate may be valid
 	proxy  func(*http.Request) (*url.URL, error)
+	own    func(*tls.CertificateRequestInfo) (*tls.Certificate, error) // of a server
 }
 
 // New trusts the authority with the DER certificate ca. All connections go through the HTTP proxy

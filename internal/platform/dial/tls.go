@@ -20,11 +20,14 @@ func steadyClock() func() time.Time {
 func (d *Dialer) TLS(role api.Role) *tls.Config {
 	name := auth.ServerName(role)
 	return &tls.Config{
-		ServerName: name, MinVersion: tls.VersionTLS13,
+		ServerName: name, MinVersion: tls.VersionTLS13, GetClientCertificate: d.own,
 		InsecureSkipVerify: true, // only because Go's own check takes a single clock
 		VerifyConnection:   func(s tls.ConnectionState) error { return d.verify(name, s.PeerCertificates) },
 	}
 }
+
+// Show has a server's connections carry its certificate. Call it before making any.
+func (d *Dialer) Show(own func(*tls.CertificateRequestInfo) (*tls.Certificate, error)) { d.own = own }
 
 // verify checks a server's chain, which a handshake never leaves empty. The authority signs servers' certificates directly.
 func (d *Dialer) verify(name string, chain []*x509.Certificate) (err error) {

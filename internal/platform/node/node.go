@@ -172,15 +172,13 @@ func (n *Node) Amend(status *api.NodeStatus) {
 	}
 }
 
-// Token makes this node's own token for its peers in an audience whose key it holds. It is revoked with the one that the
-// node joined with. A matchmaker's is not: its group says who is a member, and must elect the leader that admits a new token.
+// Token returns this node's own token for its peers in an audience whose key it holds. Show it only through n.Dialer.
 func (n *Node) Token(a auth.Audience) string {
-	claims := &api.Claims{Role: n.Role, Name: n.Name, Region: n.Region, Site: n.Site}
-	if n.Role != api.Role_ROLE_MATCHMAKER {
-		joined, _ := auth.Peek(n.current.Load().identity.Grant.GetToken()) // the matchmakers made it
-		claims.Id = joined.GetId()
+	if token := n.Keys.Granted(a); token != "" {
+		return token
 	}
-	return n.Keys.SignOldest(a, claims)
+	joined, _ := auth.Peek(n.controlToken()) // the matchmakers made it
+	return n.Keys.SignOldest(a, auth.Own(joined))
 }
 
 // MatchmakerAddresses lists those of the directory and of the invitation, and a matchmaker's own.

@@ -43,6 +43,9 @@ func (n *Node) Guard(h http.Handler, a auth.Audience, roles ...api.Role) http.Ha
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		claims, err := n.Authorize(auth.Bearer(r), a, roles...)
+		if err == nil && a != auth.Control {
+			err = n.CheckCaller(r.Context(), claims)
+		}
 		if err != nil {
 			_ = refusals.Write(w, r, err) // fails only if the caller has gone
 			return
@@ -51,7 +54,7 @@ func (n *Node) Guard(h http.Handler, a auth.Audience, roles ...api.Role) http.Ha
 	})
 }
 
-// Authorize checks a token as Handle does. Its errors are Connect errors.
+// Authorize checks a token as Handle does, but for CheckCaller. Its errors are Connect errors.
 func (n *Node) Authorize(token string, a auth.Audience, roles ...api.Role) (*api.Claims, error) {
 	claims, err := n.Keys.Verify(a, token)
 	switch {
@@ -92,7 +95,8 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 	requests := new(inFlight)
 	server := &http.Server{
 		Handler:           requests.track(logPanics(n.Log, n.noteCalls(n.Mux))),
-		TLSConfig:         n.TLS(),
+		TLSConfig:         n.askingServers(n.TLS()),
+		ConnContext:       n.withPeer,
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: time.Minute,
 		IdleTimeout:       5 * time.Minute,

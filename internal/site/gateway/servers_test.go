@@ -64,7 +64,7 @@ func TestAGatewayReachesTheRelaysOfARegionThatItsSiteMayHaveLeft(t *testing.T) {
 }
 
 func TestAnotherSiteOpensNoWayThroughAGateway(t *testing.T) {
-	keys := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, nil))
+	keys := auth.NewKeyring(auth.DeriveKeys(1, nil))
 	invitation := &api.Invitation{Token: keys.Sign(auth.Control, &api.Claims{Role: api.Role_ROLE_SITE, Site: "ours"})}
 	d := &api.Directory{Nodes: []*api.Node{
 		{Role: api.Role_ROLE_SITE_CACHE, Site: "ours", Address: "cache:1"},

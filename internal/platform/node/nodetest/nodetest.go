@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -135,6 +137,20 @@ func (g *Grid) Settle(nodes ...*node.Node) {
 			}
 		}
 	}
+}
+
+// Session returns the claims that a relay passes on for a pilot of site s0 that the leader has let in.
+func (g *Grid) Session(pilot, region string) *api.Claims {
+	claims, err := auth.Peek(g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: pilot, Site: "s0", Region: region}))
+	g.must(err)
+	return claims
+}
+
+// Granted returns an entry with the capability to fetch it, as in the leader's orders.
+func (g *Grid) Granted(entry *api.File) *api.File {
+	entry = proto.CloneOf(entry)
+	entry.Capability = g.Keyring().Input(entry, 0).GetCapability()
+	return entry
 }
 
 // Keyring holds the grid's newest keys.
