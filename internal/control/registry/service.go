@@ -220,7 +220,7 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 	case <-time.After(min(api.Duration(req.HoldS), maxHold)):
 	case <-ctx.Done():
 	}
-	return new(api.WatchResponse), nil
+	return &api.WatchResponse{Proves: true}, nil
 }
 
 // Enter implements api.GridHandler.

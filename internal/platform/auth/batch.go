@@ -38,6 +38,10 @@ func (b *Batch) add(to *string, k *key, claims *api.Claims) {
 	if b.holder != nil {
 		claims = madeFor(b.holder, claims)
 	}
+	if claims.GetRole() == api.Role_ROLE_PILOT && claims.GetKeyId() == 0 { // a relay would fill it in, after the seal
+		claims = proto.CloneOf(claims)
+		claims.KeyId = k.Id
+	}
 	d := draft{to, k, claims, appendClaims(binary.BigEndian.AppendUint32(make([]byte, 0, 384), k.Id), claims)}
 	switch {
 	case claims.GetRole() == api.Role_ROLE_RECEIPT:

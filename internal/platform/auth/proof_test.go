@@ -88,7 +88,10 @@ func TestAStoreVouchesOnlyForItself(t *testing.T) {
 
 func TestARelayCanRenewAndNarrowASessionButNotMakeOne(t *testing.T) {
 	leader, relay := ring(api.Role_ROLE_MATCHMAKER, 2, 1), granted(api.Role_ROLE_RELAY, "r", 2, 1)
-	session := peek(t, leader.SignOldest(Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: "p", Site: "s", Region: "r", Id: "id", EndsMs: 1 << 60}))
+	session, err := relay.Verify(Relay, leader.SignOldest(Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: "p", Site: "s", Region: "r", Id: "id", EndsMs: 1 << 60}))
+	if err != nil {
+		t.Fatal(err)
+	}
 	for name, c := range map[string]struct {
 		edit            func(*api.Claims)
 		relays, leaders bool

@@ -232,7 +232,7 @@ func (c *credentials) stale() bool {
 	for _, key := range c.identity.Grant.Keys {
 		ids = append(ids, key.Id)
 	}
-	return !slices.Equal(slices.Compact(ids), c.identity.Grant.Directory.KeyIds) || c.identity.Grant.Directory.GetProofsOnly() && !c.proves() ||
+	return !slices.Equal(slices.Compact(ids), c.identity.Grant.Directory.KeyIds) ||
 		time.Until(c.certificate.Leaf.NotAfter) < auth.CertificateLife*2/3 || c.premature()
 }
 
@@ -307,6 +307,8 @@ func (n *Node) poll(ctx context.Context) error {
 	}
 	if err == nil && resp.Directory != nil {
 		err = n.takeDirectory(ctx, c, resp.Directory)
+	} else if resp.GetProves() && !c.proves() {
+		err = n.join(ctx)
 	}
 	if err == nil {
 		n.polls.answer(number)

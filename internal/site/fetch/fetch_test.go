@@ -55,7 +55,7 @@ func newWorker(t *testing.T) *worker {
 		}), auth.Relay, api.Role_ROLE_SITE)
 		g.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
 		w.ca, w.release.Relays = n.Authority().Certificate, append(w.release.Relays, n.Address)
-		w.release.Ticket = g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_SITE, Name: "s"})
+		w.release.Ticket = n.Keys.Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_SITE, Name: "s"})
 	}
 	return w
 }
