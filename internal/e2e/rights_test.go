@@ -44,9 +44,8 @@ func capabilitiesByRole() map[api.Role]string {
 		api.Role_ROLE_ADMIN: `BuildAccess.capability`,
 		api.Role_ROLE_SITE:  `EnterResponse.session SyncResponse.session SiteRelease.ticket Binding.output_capability Binding.checkpoint_capability`,
 		// These are not tried. They are signed as the rest of their binding is, or a caller only passes them back.
-		api.Role_ROLE_UNSPECIFIED: `PeekRequest.capability Parked.checkpoint_capability Parked.output_capability Piece.parts_capability Offer.capability Race.fork_capability Resume.fork_capability`,
-		// These go to servers, for one file or object each, and end with their key.
-		api.Role_ROLE_CACHE: `File.capability`, api.Role_ROLE_STORE: `Consignment.capability`,
+		api.Role_ROLE_UNSPECIFIED: `PeekRequest.capability Parked.checkpoint_capability Parked.output_capability Piece.parts_capability Offer.capability Race.fork_capability Resume.fork_capability ` +
+			`File.capability Consignment.capability`, // or go to a server, for one file or object, and end only with their key
 	}
 }
 
