@@ -2243,6 +2243,7 @@ func (x *WatchRequest) GetHoldS() float64 {
 
 type WatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proves        bool                   `protobuf:"varint,670,opt,name=proves,proto3" json:"proves,omitempty"`    // the leader grants tokens with proofs, so a caller that has none joins again
 	Directory     *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"` // unset if the caller's is current
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2276,6 +2277,13 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
 	return file_api_grid_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *WatchResponse) GetProves() bool {
+	if x != nil {
+		return x.Proves
+	}
+	return false
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -3619,8 +3627,9 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +
-	"\x06hold_s\x18\x03 \x01(\x01R\x05holdS\"A\n" +
-	"\rWatchResponse\x120\n" +
+	"\x06hold_s\x18\x03 \x01(\x01R\x05holdS\"Z\n" +
+	"\rWatchResponse\x12\x17\n" +
+	"\x06proves\x18\x9e\x05 \x01(\bR\x06proves\x120\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"b\n" +
 	"\fEnterRequest\x12\x14\n" +
 	"\x05pilot\x18\x01 \x01(\tR\x05pilot\x12\x1d\n" +
