@@ -59,5 +59,6 @@ func addScenarioFlags(cmd *cobra.Command, o *generate.Options) {
 	cmd.Flags().BoolVar(&o.Full, "full-size", false, "have the real times and sizes, for simulation, and unless --scale is given 250,000 slots, or 500,000 on the heavy grid")
 	cmd.Flags().Float64Var(&o.Scale, "scale", 0, "multiply slots, and with them links, caches and jobs (default 1, which is 1,000 slots)")
 	cmd.Flags().Float64Var(&o.Divisible, "divisible", 0, "share of the work, from 0 to 1, in jobs of independent steps; tasks that save are drawn first (default 0, or 0.7 on the heavy grid)")
+	cmd.Flags().StringSliceVar(&o.Assume, "assume", nil, "have real-night keep some kind assumptions of heavy-night, of "+strings.Join(generate.Assumptions(), ", "))
 	cmd.Flags().BoolVar(&o.FullStepOutputs, "full-step-outputs", false, "make each step's output as large as its job's, and not its share of that")
 }

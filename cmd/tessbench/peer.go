@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/tess/internal/bench/bound"
 	"example.org/tess/internal/bench/peer"
 	"example.org/tess/internal/bench/replay"
-	"example.org/tess/internal/bench/scenario"
 )
 
 func newPeerCommand() *cobra.Command {
@@ -23,7 +23,7 @@ func newPeerCommand() *cobra.Command {
 		Long:  "Run a scenario on HTCondor and XCache, and check every result. peers/night.sh installs them, and runs this in a network of its own.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := bound.Load(args[0])
 			if err != nil {
 				return err
 			}

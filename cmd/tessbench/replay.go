@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/tess/internal/bench/bound"
 	"example.org/tess/internal/bench/check"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/plot"
@@ -41,7 +42,7 @@ func newReplayCommand() *cobra.Command {
 		Long:  "Run a scenario on this machine, and check every promise. The exit code is 1 if the report lists a violation.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := bound.Load(args[0])
 			if err != nil {
 				return err
 			}
@@ -77,7 +78,7 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check the histories of one replay's machines together, and write the report",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := bound.Load(args[0])
 			if err != nil {
 				return err
 			}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/tess/internal/bench/bound"
 	"example.org/tess/internal/bench/replay"
-	"example.org/tess/internal/bench/scenario"
 )
 
 func newSpreadCommand() *cobra.Command {
@@ -21,7 +21,7 @@ Each line of the file MACHINES is a host's name and the places that it serves: "
 processes. The first central host plays the users. PLAN holds the grid's credentials.`,
 		Args: cobra.ExactArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := bound.Load(args[0])
 			if err != nil {
 				return err
 			}
@@ -45,7 +45,7 @@ The users' machine exits when it has the results. Then send the others SIGTERM, 
 to 'tessbench check'. Links are left to the real network, and so are partitions, except those of pilots and sites.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := bound.Load(args[0])
 			if err != nil {
 				return err
 			}

@@ -90,7 +90,7 @@ func newSimulateCommand() *cobra.Command {
 							}
 							var s *scenario.Scenario
 							if isFolder {
-								s, err = scenario.Load(name)
+								s, err = bound.Load(name)
 							} else {
 								s, err = generate.Generate(name, uint64(seed), size)
 							}

@@ -27,6 +27,9 @@ type Options struct {
 	Undivided       bool    // a share of 0 means none there too
 	FullStepOutputs bool    // each step's output is as large as its job's
 
+	// Assume lists those of Assumptions that real-night and long-jobs keep from the heavy night, to measure what each costs.
+	Assume []string
+
 	// Full has the real night's times and sizes, for simulation: 75-minute jobs, files of about 2 GB
 	// and, at its default Scale of 250, 10 Gb/s links and 0.5 PB of cache a region. On the heavy grid the default Scale is 500.
 	Full bool
@@ -71,6 +74,7 @@ type builder struct {
 	// For earlier nights:
 	usualNight func()
 	newDataset func(bytes float64) *dataset
+	settle     func() // ends the drawing of a night's jobs
 }
 
 func recipes() map[string]func(*builder) {
@@ -140,13 +144,17 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	if !heavy && recipes()[name] == nil {
 		return nil, fmt.Errorf("no scenario is called %q; there are %v", name, Names())
 	}
+	if m.long && o.Days > 1 {
+		return nil, fmt.Errorf("%s lasts four days, so it can have no earlier nights", name)
+	}
 	o, err := o.complete(heavy)
-	if err != nil {
+	if err = cmp.Or(err, m.allows(o.Assume)); err != nil {
 		return nil, err
 	}
 	stream := fnv.New64a()
-	_, _ = stream.Write([]byte(name))
+	_, _ = stream.Write([]byte(cmp.Or(m.drawnAs, name)))
 	b := &builder{Scenario: &scenario.Scenario{}, size: o, regions: o.Regions, seed: seed, rng: rand.New(rand.NewPCG(seed, stream.Sum64()))}
+	b.settle = b.sortAndDivide
 	if b.slots = baseSlots * o.Scale; heavy {
 		b.heavyNight(m)
 	} else {
@@ -188,8 +196,8 @@ func (b *builder) briefNight(name string) {
 	recipes()[name](b)
 }
 
-// settle puts a night's jobs in order, and divides them.
-func (b *builder) settle() {
+// sortAndDivide puts a night's jobs in order, and divides them.
+func (b *builder) sortAndDivide() {
 	slices.SortStableFunc(b.Jobs, func(x, y scenario.Job) int { return cmp.Compare(x.SubmitS, y.SubmitS) })
 	b.divide()
 }

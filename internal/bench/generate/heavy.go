@@ -41,6 +41,10 @@ type mix struct {
 	// rough adds limits on caches and sites, uneven machines and files, a long tail of jobs, crashes, GPUs and faults.
 	rough bool
 	harsh bool // see harden
+	real  bool // see real.go
+	long  bool // see long.go
+	// drawnAs names the scenario whose random draws it shares, so that the two can be compared seed by seed.
+	drawnAs string
 }
 
 func mixes() map[string]mix {
@@ -49,6 +53,8 @@ func mixes() map[string]mix {
 		"skims":       {whole: 0.25, cold: 1 * petabyte, written: 0.1, skims: 0.35, deliver: 0.7},
 		"heavy-night": {whole: 0.25, cold: 4 * petabyte, written: 0.02, skims: 0.1, deliver: 1, rough: true},
 		"harsh-night": {whole: 0.25, cold: 4 * petabyte, written: 0.02, skims: 0.1, deliver: 1, rough: true, harsh: true},
+		"real-night":  {whole: 0.25, cold: 4 * petabyte, written: 0.02, skims: 0.1, deliver: 1, rough: true, real: true, drawnAs: "heavy-night"},
+		"long-jobs":   {whole: 0.25, cold: 4 * petabyte, written: 0.02, skims: 0.1, deliver: 1, rough: true, real: true, long: true},
 	}
 }
 
@@ -57,6 +63,8 @@ type heavy struct {
 	*builder
 	mix
 	second, byte float64 // what a real one is scaled to
+	longestS     float64 // by when every job could have ended, had it started when it was submitted
+	named        float64 // at full size
 	large        int     // the first so many regions
 	gpus         int
 	appeal       map[string]float64 // by column
@@ -69,6 +77,10 @@ func (b *builder) heavyNight(m mix) {
 		h.byte = b.size.Data
 	}
 	b.Version, b.jobS, b.nightS, b.lifeS = 2, heavyJobS*h.second, heavyNightS*h.second, 20*hour*h.second
+	h.longestS, h.named = longestJobS*h.second, heavyNamed
+	if m.long {
+		h.lengthen()
+	}
 	b.fileBytes, b.LimitS = heavyFileBytes*h.byte, 12*b.nightS
 	h.layOut()
 	h.addLayouts()
@@ -83,6 +95,10 @@ func (b *builder) heavyNight(m mix) {
 	h.addNight()
 	if m.harsh {
 		h.harden()
+	}
+	if m.real {
+		h.realGrid()
+		b.settle = h.realJobs
 	}
 	b.usualNight, b.newDataset = h.addNight, h.addDataset
 }

@@ -41,6 +41,11 @@ func TestGeneratorsAreFrozen(t *testing.T) {
 		{"heavy-night", Options{}, "44110d9cb7332ced"},
 		{"heavy-night", Options{Scale: 0.1, Days: 3}, "c95bd3c4f5bc3206"},
 		{"heavy-night", Options{Scale: 4, Full: true}, "113393bb385d7583"},
+		{"real-night", Options{}, "923daab8d7ecfe16"},
+		{"real-night", Options{Scale: 0.1, Days: 3}, "10918437fad80a89"},
+		{"real-night", Options{Scale: 4, Full: true}, "3996ee8a9fafc491"},
+		{"long-jobs", Options{Scale: 0.5}, "f34d0af7ec4847d7"},
+		{"long-jobs", Options{Scale: 1, Full: true}, "737a4b93047d7db5"},
 	} {
 		hash := sha256.New()
 		if err := json.NewEncoder(hash).Encode(generated(t, c.name, 1, c.Options)); err != nil {
@@ -63,17 +68,13 @@ func TestTheHeavyNightKeepsItsTable(t *testing.T) {
 			serving += c.ServeBytesPerS
 		}
 	}
-	for name, pair := range map[string][2]float64{
+	near(t, 0.08, map[string][2]float64{
 		"jobs": {float64(l.Jobs), 5e6 * part}, "slots": {float64(l.Slots), 5e5 * part}, "reclaimable": {l.Reclaimable, 0.3}, "regions": {float64(len(s.Regions)), 20},
 		"mean": {l.MeanH, 35.0 / 60}, "median": {l.MedianH, 0.25}, "longest": {l.LongestH, 6}, "crashes": {l.Crashes, 0.14},
 		"named": {l.Named, 100e15 * part}, "read": {l.Read, 40e15 * part}, "cold": {s.Bounds.LeastOriginBytes, 4e15 * part}, "written": {l.Written, 0.8e15 * part},
 		"links": {links, 160e9 * part}, "caches": {caches, 25.6e15 * part}, "serving": {serving, 2e12 * part}, "bound": {s.Bounds.FinishS, 8.1 * 3600},
 		"blocks over columns, which are scattered": {l.Rounding, 1.55},
-	} {
-		if math.Abs(pair[0]/pair[1]-1) > 0.08 {
-			t.Errorf("%s: %.4g, want %.4g", name, pair[0], pair[1])
-		}
-	}
+	})
 	for _, want := range []string{"kill origin", "partition region", "wipe control", "wipe cache", "throttle cache", "throttle store", "kill site", "kill pilot", "pause pilot", "reclaim pilot"} {
 		if !slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Action+" "+e.Kind == want && e.TimeS < s.Bounds.FinishS }) {
 			t.Errorf("the night has no %s", want)

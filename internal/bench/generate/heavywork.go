@@ -32,7 +32,7 @@ func (d *draft) seconds() float64 { return d.count() * d.ComputeS }
 
 // deal goes through the drafts in their order, and gives each its middle's place, from 0 to 1, in the sum of their weights.
 // A property that is drawn by that place has its share in every seed, however few the tasks are.
-func deal(drafts []*draft, weight func(*draft) float64, give func(d *draft, place float64)) {
+func deal[T any](drafts []T, weight func(T) float64, give func(d T, place float64)) {
 	var total, before float64
 	for _, d := range drafts {
 		total += weight(d)
@@ -60,7 +60,7 @@ func (h *heavy) addNight() {
 	deal(mixed(), (*draft).seconds, func(d *draft, place float64) {
 		if place > 0.5 {
 			at := (bursts[int((place-0.5)*8)] + h.between(0, 0.02)) * h.nightS
-			d.SubmitS = ms(max(0, min(at, longestJobS*h.second-1.5*d.ComputeS)))
+			d.SubmitS = ms(max(0, min(at, h.longestS-1.5*d.ComputeS)))
 		}
 		d.Checkpoints = d.ComputeS > 2*hour*h.second || h.chance(0.8)
 	})
@@ -98,7 +98,7 @@ func (h *heavy) drawData() (drafts []*draft) {
 			add(data, 1)
 		}
 	}
-	for old := h.cold * (1 - newShare) / (h.whole + (1-h.whole)*columnsShare); named < h.amount(heavyNamed-old); {
+	for old := h.cold * (1 - newShare) / (h.whole + (1-h.whole)*columnsShare); named < h.amount(h.named-old); {
 		add(h.popular(h.between(0, 0.5)*h.nightS), pick(h.builder, 1, 1, 1, 2, 4))
 	}
 	inUse := h.datasets
@@ -135,13 +135,17 @@ func (h *heavy) newBytes(drafts []*draft) (bytes float64) {
 func (h *heavy) drawLengths(drafts []*draft) {
 	sigma, most := 0.55, 2*hour*h.second
 	if h.rough {
-		sigma, most = 1.36, longestJobS*h.second
+		sigma, most = 1.36, h.longestS
 	}
 	rank := map[*draft]float64{}
 	for _, d := range drafts {
 		rank[d] = math.Log(d.read()/d.count())/2 + d.data.pace/2 + h.rng.NormFloat64()
 	}
 	byRank := slices.SortedStableFunc(slices.Values(drafts), func(a, b *draft) int { return cmp.Compare(rank[a], rank[b]) })
+	if h.long {
+		deal(byRank, (*draft).count, func(d *draft, place float64) { d.ComputeS = tracedLength(place) * h.second })
+		return
+	}
 	median := h.jobS
 	for range 12 { // until the mean is right in spite of the limit
 		var seconds, jobs float64
@@ -178,7 +182,7 @@ func (h *heavy) addJobs(d *draft) {
 	h.tasks++
 	files := d.data.files
 	starts := (len(files) + d.width - 1) / d.width
-	first, limit := h.rng.IntN(starts), longestJobS*h.second-d.SubmitS
+	first, limit := h.rng.IntN(starts), h.longestS-d.SubmitS
 	for i := range d.jobs {
 		j, from, cost := d.Job, min((first+i)%starts*d.width, len(files)-d.width), 0.0
 		j.Name, j.Inputs = scenario.Label(fmt.Sprintf("%s-j%d", d.Task, i)), d.data.names[from:from+d.width:from+d.width]

@@ -30,7 +30,8 @@ func (l *Label) UnmarshalJSON(b []byte) error {
 	return json.Unmarshal(b, (*json.Number)(l))
 }
 
-// Load reads and validates a folder. Only topology.json, bounds.json, files.jsonl and jobs.jsonl must be there.
+// Load reads and validates a folder. Only topology.json, files.jsonl and jobs.jsonl must be there.
+// It takes bounds.json at its word, so whoever scores a run uses bound.Load.
 func Load(dir string) (*Scenario, error) {
 	s := &Scenario{}
 	at := func(name string) string { return filepath.Join(dir, name) }
@@ -44,7 +45,7 @@ func Load(dir string) (*Scenario, error) {
 		return nil, err
 	}
 	err := errors.Join(
-		ReadJSON(at("bounds.json"), &s.Bounds),
+		optional(ReadJSON(at("bounds.json"), &s.Bounds)),
 		ReadLines(at("files.jsonl"), File{}, &s.Files),
 		ReadLines(at("jobs.jsonl"), Job{Fraction: 1, Cores: 1}, &s.Jobs),
 		optional(ReadLines(at("layouts.jsonl"), Layout{}, &s.Layouts)),

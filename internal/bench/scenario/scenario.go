@@ -44,7 +44,20 @@ type Topology struct {
 	Pilots              []Pilot  `json:"pilots"`
 	RegionalStores      []Store  `json:"stores,omitempty"`            // beside the central ones
 	StoreBytesPerS      float64  `json:"store_bytes_per_s,omitempty"` // that any store can take in; 0 is no limit
+
+	// ArchiveAgeS is how long before time 0, at least, the files with no AddedS entered the catalogue.
+	ArchiveAgeS float64 `json:"archive_age_s,omitempty"`
+	// StartS is what a program takes before it computes, each time that it is run: for a job, a step or a merge.
+	StartS float64 `json:"start_s,omitempty"`
+	// DeliveryBytesPerS is what the centre takes of any one output that is delivered; 0 is no limit.
+	DeliveryBytesPerS float64 `json:"delivery_bytes_per_s,omitempty"`
+	// UnstatedRates says that the operator does not know what caches can serve, or what sites' links carry.
+	UnstatedRates bool `json:"unstated_rates,omitempty"`
 }
+
+// Itemised reports whether the scenario is of the format's third version. Only then does virtual time
+// have saves, steps' outputs and deliveries wait for their share of each link, as other bytes do.
+func (t *Topology) Itemised() bool { return t.Version >= 3 }
 
 // SelfSufficient returns the regions that have stores at two sites, where an output can be safe without leaving.
 func (t *Topology) SelfSufficient() map[string]bool {
@@ -70,7 +83,13 @@ type Origin struct {
 	EgressBytesPerS float64 `json:"egress_bytes_per_s"`
 	// Mirrors names the other origins whose files it has too.
 	Mirrors []string `json:"mirrors,omitempty"`
+	// ArchiveBytesPerS limits all that it reads of its archive, and FileBytesPerS what it reads of one file; 0 is no limit.
+	ArchiveBytesPerS float64 `json:"archive_bytes_per_s,omitempty"`
+	FileBytesPerS    float64 `json:"file_bytes_per_s,omitempty"`
 }
+
+// Limited reports whether reading its archive takes time.
+func (o Origin) Limited() bool { return o.ArchiveBytesPerS > 0 || o.FileBytesPerS > 0 }
 
 // A Region is a set of caches and sites behind one link.
 type Region struct {
@@ -188,6 +207,18 @@ type Job struct {
 	Deliver     bool   `json:"deliver,omitempty"`      // its output must reach the centre
 	// Crashes are rising shares of ComputeS. The first attempt to come to each exits 1 there.
 	Crashes []float64 `json:"crashes,omitempty"`
+
+	// AutoSave is there if the program is unmodified, and its user allows the grid to save its memory.
+	AutoSave *Image `json:"auto_save,omitempty"`
+	// SoftwareBytes is the packed size of its user's environment, which a machine needs before the program starts.
+	SoftwareBytes int64 `json:"software_bytes,omitempty"`
+}
+
+// An Image is the state of a running program.
+type Image struct {
+	MemoryBytes int64   `json:"memory_bytes"` // that it has touched
+	PackedBytes int64   `json:"packed_bytes"` // the same, compressed
+	Changed     float64 `json:"changed"`      // the share of either that is new at each save after the first
 }
 
 // MostCrashes leaves a job the last of its three tries.
@@ -196,9 +227,9 @@ const MostCrashes = 2
 // Output is the size of the job's result.
 func (t *Topology) Output(j *Job) int64 { return cmp.Or(j.OutputBytes, t.OutputBytes) }
 
-// WastedS is the compute that a job's crashes cost it under any scheduler: all that it had done, if it cannot save.
+// WastedS is the compute that a job's crashes cost it under any scheduler: all that it had done, if it cannot save or be saved.
 func (j *Job) WastedS() (seconds float64) {
-	if !j.Saves() {
+	if !j.Saves() && j.AutoSave == nil {
 		for _, at := range j.Crashes {
 			seconds += at * j.ComputeS
 		}
@@ -305,8 +336,8 @@ type Bounds struct {
 // Extended reports whether the scenario is of the format's second version: it says so, or uses a key that describes
 // more of the grid or the work than the first could. Only then does virtual time model servers' faults and the time that bytes take within a region.
 func (s *Scenario) Extended() bool {
-	return s.Version >= 2 || len(s.RegionalStores) > 0 || s.StoreBytesPerS > 0 ||
-		slices.ContainsFunc(s.Origins, func(o Origin) bool { return len(o.Mirrors) > 0 }) ||
+	return s.Version >= 2 || len(s.RegionalStores) > 0 || s.StoreBytesPerS > 0 || s.StartS > 0 || s.DeliveryBytesPerS > 0 ||
+		slices.ContainsFunc(s.Origins, func(o Origin) bool { return len(o.Mirrors) > 0 || o.Limited() }) ||
 		slices.ContainsFunc(s.Regions, func(r Region) bool {
 			return slices.ContainsFunc(r.CacheNodes, func(c CacheNode) bool { return c.ServeBytesPerS > 0 })
 		}) ||
@@ -314,7 +345,7 @@ func (s *Scenario) Extended() bool {
 		slices.ContainsFunc(s.Pilots, func(p Pilot) bool { return p.GPUs > 0 || p.Speed > 0 }) ||
 		slices.ContainsFunc(s.Files, func(f File) bool { return f.Cost > 0 }) ||
 		slices.ContainsFunc(s.Jobs, func(j Job) bool {
-			return j.Columns != "" || j.GPUs > 0 || j.OutputBytes > 0 || j.Deliver || len(j.Crashes) > 0
+			return j.Columns != "" || j.GPUs > 0 || j.OutputBytes > 0 || j.Deliver || len(j.Crashes) > 0 || j.SoftwareBytes > 0
 		}) ||
 		slices.ContainsFunc(s.Events, func(e Event) bool { return e.Action == Throttle && (e.Kind != KindRegion || e.DurationS > 0) })
 }

@@ -135,8 +135,11 @@ func (j *Job) validate(n names, a *Archive) error {
 	if j.Slices < 0 || j.Divisible() && (len(j.Inputs) == 0 || j.Tag == TagFails) {
 		return fmt.Errorf("job %q has slices, so they must be 1 or more, it needs an input, and it cannot be tagged %s", j.Name, TagFails)
 	}
-	if j.GPUs < 0 || j.OutputBytes < 0 {
-		return fmt.Errorf("job %q needs no negative gpus or output_bytes", j.Name)
+	if j.GPUs < 0 || j.OutputBytes < 0 || j.SoftwareBytes < 0 {
+		return fmt.Errorf("job %q needs no negative gpus, output_bytes or software_bytes", j.Name)
+	}
+	if i := j.AutoSave; i != nil && (j.Saves() || i.PackedBytes < 0 || i.PackedBytes > i.MemoryBytes || i.Changed < 0 || i.Changed > 1) {
+		return fmt.Errorf("job %q has auto_save, so it can have no checkpoints or slices, and needs packed_bytes from 0 to memory_bytes and changed from 0 to 1", j.Name)
 	}
 	if c := j.Crashes; len(c) > 0 && (len(c) > MostCrashes || !slices.IsSorted(c) || c[0] <= 0 || c[len(c)-1] >= 1 || j.Tag == TagFails) {
 		return fmt.Errorf("job %q may have up to %d crashes, rising from above 0 to below 1, and none if it is tagged %s", j.Name, MostCrashes, TagFails)
@@ -170,7 +173,9 @@ func (t *Topology) validateTopology(n names) error {
 		errs = append(errs, n.add(KindOrigin, o.Name), positive(o.EgressBytesPerS, o.Name+"'s egress_bytes_per_s"))
 	}
 	errs = append(errs, n.need(KindOrigin, t.ControlAt, "control_at"), notNegative(t.ScoredFromS, "scored_from_s"), notNegative(t.StoreBytesPerS, "store_bytes_per_s"))
+	errs = append(errs, notNegative(t.ArchiveAgeS, "archive_age_s"), notNegative(t.StartS, "start_s"), notNegative(t.DeliveryBytesPerS, "delivery_bytes_per_s"))
 	for _, o := range t.Origins {
+		errs = append(errs, notNegative(min(o.ArchiveBytesPerS, o.FileBytesPerS), o.Name+"'s archive_bytes_per_s and file_bytes_per_s"))
 		for _, other := range o.Mirrors {
 			errs = append(errs, n.need(KindOrigin, other, o.Name))
 		}
