@@ -124,14 +124,20 @@ func newSimulateCommand() *cobra.Command {
 	addWeightsFlag(cmd, &changed)
 	f.BoolVar(&tight, "tight-bound", false, "also compare with a bound that counts copies between regions; some seconds a run")
 	f.StringVar(&model.First, "first", "", "hear the pilots of this `region` a moment before the others")
-	f.BoolVar(&model.AsReplayed, "as-replayed", false, "take an hour unsaved to be 60 leases, as a replay's grid does, and not 12 save intervals")
-	f.Int64Var(&model.BlockBytes, "block-bytes", 0, "what if columns were fetched and served in blocks of this size")
+	f.BoolVar(&model.AsReplayed, "as-replayed", false, "do as a replay's grid does: take an hour unsaved to be 60 leases, and know no rate of a cache or a site")
+	addWhatIfFlags(cmd, &model.Product)
 	f.BoolVar(&model.Factories, "factories", false, "start the clouds' machines where a budget that their factories share would have them")
 	cmd.MarkFlagsMutuallyExclusive("factories", "tight-bound") // which counts each region's slots
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&model.UnnamedColumns, "unnamed-columns", false, "have no user name any columns, so that they are learned from each task's first job")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
 	return cmd
+}
+
+func addWhatIfFlags(cmd *cobra.Command, p *virtual.Product) {
+	cmd.Flags().Int64Var(&p.BlockBytes, "block-bytes", 0, "what if columns were fetched and served in blocks of this size")
+	cmd.Flags().BoolVar(&p.TreesByDay, "trees-by-day", false, "what if origins made files' trees by day, and kept them")
+	cmd.Flags().BoolVar(&p.AutoSave, "auto-save", false, "what if the memory of programs that allow it were saved every half hour")
 }
 
 func addWeightsFlag(cmd *cobra.Command, changed *map[string]string) {
@@ -189,7 +195,7 @@ func printNights(table io.Writer, rows [][]simulation) {
 			figure("%.1f", func(r *virtual.Result) float64 { return r.Night.BoundH }),
 			figure("%.2f", func(r *virtual.Result) float64 { return r.OverBound * r.Finish90S / r.FinishS }),
 			figure("%.3f", func(r *virtual.Result) float64 { return r.Night.DeliverOverBound }),
-			figure("%.1f", func(r *virtual.Result) float64 { return r.Night.WorstUser }))
+			figure("%.1f", func(r *virtual.Result) float64 { return r.WorstUser }))
 	}
 }
 

@@ -29,3 +29,12 @@ func (s Site) Reclaimable() bool { return s.Kind != University }
 
 // MB is the unit of memory_mb.
 const MB = 1 << 20
+
+// SpoolBytes is the size of an origin's spool. It holds as many of the scenario's files as the default of 200 GB does of real ones.
+func (s *Scenario) SpoolBytes() int64 {
+	var bytes int64
+	for i := range s.Files {
+		bytes += s.Files[i].Size
+	}
+	return 50 * (bytes / int64(max(len(s.Files), 1)))
+}

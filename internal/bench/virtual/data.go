@@ -10,6 +10,7 @@ import (
 
 type origin struct {
 	server
+	*reader
 	rate, budget float64
 	holders      []*origin // of its files: itself, and then its mirrors
 }
@@ -57,7 +58,9 @@ type region struct {
 	demand   []transfer
 	parked   []transfer // demand for which no origin is up
 	staging  []transfer
-	out      *pipe // for outputs, at what the link has left
+	out      *pipe                   // for outputs, at what the link has left
+	in       *pipe                   // for what is no file, ahead of those
+	software map[scenario.Label]bool // by user
 	stores   []*store
 	cutUntil float64
 	island   *island // while it is cut off for long
@@ -80,12 +83,14 @@ type transfer struct {
 	selections []uint64 // that it was ordered for
 	from       *region  // nil is the origin
 	credit     float64  // bytes that have come toward the next part
+	pass       *pass    // the last that it has waited for
 }
 
 func (w *world) loadData() {
 	w.origins = map[string]*origin{}
 	for _, o := range w.Origins {
-		w.origins[o.Name] = &origin{server: server{name: o.Name}, rate: o.EgressBytesPerS}
+		w.origins[o.Name] = &origin{server: server{name: o.Name}, rate: o.EgressBytesPerS, reader: newReader(o, w.SpoolBytes())}
+		w.limited = w.limited || o.Limited()
 	}
 	for name, o := range w.origins {
 		for _, holder := range w.Holders(name) {
@@ -99,7 +104,7 @@ func (w *world) loadData() {
 	w.byName, w.caches = map[string]*region{}, map[string]*cache{}
 	for _, r := range w.Regions {
 		reg := &region{
-			name: r.Name, rate: r.LinkBytesPerS, out: &pipe{},
+			name: r.Name, rate: r.LinkBytesPerS, out: &pipe{}, in: &pipe{}, software: map[scenario.Label]bool{},
 			files: w.files, ranks: map[int32]schedule.Rank{}, seen: map[int32]holding{},
 		}
 		for _, n := range r.CacheNodes {
@@ -113,7 +118,7 @@ func (w *world) loadData() {
 		w.sites[s.Name] = &site{w.newPipe(s.LinkBytesPerS), w.newPipe(s.LinkBytesPerS)}
 	}
 	addStore := func(to *[]*store, name, site string) {
-		w.stores[name] = &store{server{name: name}, site, w.newPipe(w.StoreBytesPerS)}
+		w.stores[name] = w.newStore(name, site)
 		*to = append(*to, w.stores[name])
 	}
 	for i := range scenario.Stores {
@@ -127,7 +132,11 @@ func (w *world) loadData() {
 
 func (w *world) warmCaches() {
 	for _, warm := range w.Warm {
-		w.store(w.byName[warm.Region], w.archive.Index(warm.File), portion{parts: schedule.Whole})
+		id := w.archive.Index(warm.File)
+		w.store(w.byName[warm.Region], id, portion{parts: schedule.Whole})
+		if w.limited && w.source(id).reader != nil { // which once sent it
+			w.source(id).hashed[id] = true
+		}
 	}
 	for i, r := range w.regions {
 		for _, c := range r.caches {
@@ -179,7 +188,7 @@ func (w *world) flow() {
 		before := r.fetched
 		budget := max(r.rate*w.step-r.parts, 0)
 		r.parts -= r.rate*w.step - budget
-		budget = w.carry(r, &r.demand, budget)
+		budget = w.carry(r, &r.demand, r.in.run(budget))
 		if len(r.demand) == 0 {
 			budget = w.carry(r, &r.staging, budget)
 		}
@@ -188,8 +197,11 @@ func (w *world) flow() {
 		traffic.Fetched, traffic.Backlog = int64(r.fetched-before), int64(max(r.backlog, 0))
 		w.sched.SetTraffic(r.up[0].name, traffic)
 	}
+	for _, o := range w.Origins {
+		w.origins[o.Name].runPasses(w.step)
+	}
 	for _, p := range w.pipes {
-		p.run(p.rate * w.step)
+		p.run(min(p.rate*w.step, p.most(w.step)))
 	}
 }
 
@@ -220,6 +232,11 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 		}
 		if t.parts == 0 {
 			w.selections.filled(c, t)
+		} else if p := w.awaitPass(t); p != nil && queue == &r.demand {
+			p.misses, t.parts = append(p.misses, miss{r, *t}), 0
+		} else if p != nil {
+			i++
+			continue
 		}
 		if t.parts == 0 && i == 0 {
 			*queue = (*queue)[1:]
@@ -260,6 +277,9 @@ func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done
 		return 0, false
 	}
 	sent = max(0, min(budget, *egress, w.blocks.lacking(f, held, t.portion)-t.credit))
+	if lender == nil {
+		sent = w.ranges(origin.reader, t.file, sent)
+	}
 	*egress, t.credit = *egress-sent, t.credit+sent
 	if lender == nil {
 		w.meter.FromOrigins += sent

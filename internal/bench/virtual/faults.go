@@ -43,7 +43,12 @@ func (w *world) moveExtended(m scenario.Move) {
 	case scenario.KindOrigin:
 		o := w.origins[m.Target]
 		o.rate *= factor
-		w.moveServer(&o.server, m, w.unpark)
+		w.moveServer(&o.server, m, func() {
+			if !o.reachable() {
+				o.stop()
+			}
+			w.unpark()
+		})
 	case scenario.KindStore:
 		s := w.stores[m.Target]
 		s.intake.throttle(factor)
@@ -129,13 +134,23 @@ func (w *world) recover(a *attempt) (wait float64, lost bool) {
 		first = 0
 	}
 	there, steps := w.byName[u.savedIn], a.steps.at(a.from)-first
-	if there == nil || there == here || steps <= 0 {
+	if there == nil || steps <= 0 {
 		return 0, false
 	}
-	stake := a.from - a.steps.begin(first)
-	if patience := max(savePatience*w.lease, stake); there.cutUntil > w.now+patience {
+	stake, bytes := a.from-a.steps.begin(first), int64(steps)*w.StepOutput(u.Job)
+	if patience := max(savePatience*w.lease, stake); there != here && there.cutUntil > w.now+patience {
 		w.redone += stake * float64(u.Cores)
 		return patience, true
 	}
-	return max(there.cutUntil, w.sendPart(int64(steps)*w.StepOutput(u.Job), there, here)) - w.now, false
+	if w.Itemised() {
+		a.loads = append(a.loads, load{float64(bytes), there != here, there})
+	}
+	switch {
+	case there == here:
+		return 0, false
+	case w.Itemised():
+		w.countPart(float64(bytes))
+		return max(there.cutUntil-w.now, 0), false
+	}
+	return max(there.cutUntil, w.sendPart(bytes, there, here)) - w.now, false
 }

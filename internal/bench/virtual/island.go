@@ -304,7 +304,7 @@ func (is *island) carry(a *attempt) {
 	bytes, r := float64(is.Output(a.job.Job)), is.region
 	if r.keeps() {
 		if is.report(a); a.job.Deliver {
-			deliver(is.world, bytes, r)
+			deliver(is.world, bytes, r, r.stores[int(a.id.Job)%len(r.stores)])
 		}
 		return
 	}
@@ -313,7 +313,5 @@ func (is *island) carry(a *attempt) {
 	for _, s := range stores {
 		pipes = append(pipes, s.intake)
 	}
-	if pour(bytes, func() { is.report(a) }, pipes...) == nil {
-		is.report(a)
-	}
+	pourOrDo(bytes, func() { is.report(a) }, pipes...)
 }

@@ -21,7 +21,9 @@ func (w *world) newScheduler() (err error) {
 		cfg.Egress[o.Name] = o.EgressBytesPerS
 	}
 	for _, s := range w.Sites {
-		cfg.SiteLinks[s.Name] = s.LinkBytesPerS
+		if w.knowsRates() {
+			cfg.SiteLinks[s.Name] = s.LinkBytesPerS
+		}
 	}
 	if w.sched, err = schedule.New(cfg, w); err != nil {
 		return err
@@ -95,11 +97,14 @@ func (w *world) lead() {
 	}
 }
 
+// knowsRates reports whether the leader is told those of caches and of sites' links. It does not learn them: a cache measures only its own hardware.
+func (w *world) knowsRates() bool { return !w.UnstatedRates && !w.AsReplayed }
+
 // tellServing reports the most that a cache can send, also while it is throttled.
 func (w *world) tellServing(c *cache) {
 	for _, r := range w.Regions {
 		for _, n := range r.CacheNodes {
-			if n.Name == c.name {
+			if n.Name == c.name && w.knowsRates() {
 				w.sched.SetServing(c.name, n.ServeBytesPerS)
 			}
 		}

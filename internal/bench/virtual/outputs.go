@@ -1,11 +1,28 @@
 package virtual
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"example.org/tess/api"
+)
 
 type store struct {
 	server
 	site   string
 	intake *pipe
+	// If the centre limits each delivery, a store has only so many under way.
+	deliveries *pipe
+	turns      turns
+}
+
+func (w *world) newStore(name, site string) *store {
+	s := &store{server: server{name: name}, site: site, intake: w.newPipe(w.StoreBytesPerS), turns: turns{free: math.MaxInt}}
+	if w.DeliveryBytesPerS > 0 {
+		s.turns.free, s.deliveries = new(api.Destination).Turns(), w.newPipe(math.Inf(1))
+		s.deliveries.each = w.DeliveryBytesPerS
+	}
+	return s
 }
 
 // upload sends a finished job's output to two stores, if its turn has come, and commits it once they have it. Until then it is lost with its pilot.
@@ -34,7 +51,7 @@ func (w *world) upload(a *attempt) {
 		w.after(w.Latency, func() {
 			w.report(a)
 			if !central && a.job.Deliver {
-				deliver(w, bytes, r)
+				deliver(w, bytes, r, stores[0])
 			}
 		})
 		if len(p.uploads) > 0 {
@@ -46,7 +63,12 @@ func (w *world) upload(a *attempt) {
 	}
 }
 
-func deliver(w *world, bytes float64, from *region) {
+func deliver(w *world, bytes float64, from *region, by *store) {
 	w.undelivered++
-	pour(bytes, func() { w.undelivered, w.delivered = w.undelivered-1, w.now }, from.out)
+	by.turns.take(func(endTurn func()) {
+		pourOrDo(bytes, func() {
+			w.undelivered, w.delivered = w.undelivered-1, w.now
+			endTurn()
+		}, from.out, by.deliveries)
+	})
 }

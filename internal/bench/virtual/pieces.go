@@ -61,7 +61,7 @@ func (w *world) observe(a *attempt) {
 			usage.Read = int64(w.dataBytes(a.job.job) * (reached - a.from) / max(a.job.ComputeS, 1e-9))
 		}
 		w.sched.Observe(a.id, usage)
-		if a.movable = a.job.Checkpoints && !a.job.Divisible() && usage.Computed > w.CheckpointIntervalS; a.movable {
+		if a.movable = a.job.Checkpoints && !a.job.Divisible() && usage.Computed > w.saveEveryS(a.job.job); a.movable {
 			w.sched.SetMovable(a.id, a.waited(w.now))
 		}
 		if reached > a.from {
@@ -130,21 +130,19 @@ func (w *world) sendPart(bytes int64, from, to *region) float64 {
 func (w *world) cross(bytes int64, from, to *region) float64 {
 	from.outbound = max(from.outbound, w.now) + float64(bytes)/from.rate
 	to.parts += float64(bytes)
-	w.partBytes += float64(bytes)
-	w.meter.Parts += float64(bytes)
+	w.countPart(float64(bytes))
 	return max(from.outbound, w.now+to.parts/to.rate)
+}
+
+func (w *world) countPart(bytes float64) {
+	w.partBytes, w.meter.Parts = w.partBytes+bytes, w.meter.Parts+bytes
 }
 
 // storePart sends a finished piece's outputs to its job's home. After the last, the merge waits.
 func (w *world) storePart(a *attempt) {
 	u := a.job
 	steps := int(u.end - u.id.Piece)
-	bytes, from := int64(steps)*w.StepOutput(u.Job), a.pilot.region
-	stored := w.sendPart(bytes, from, u.home)
-	if a.racer && from == u.home { // its part goes to the stores, and comes back from there
-		stored = w.cross(bytes, from, from)
-	}
-	w.at(stored+w.Latency, func() {
+	w.carryPart(a, int64(steps)*w.StepOutput(u.Job), func() {
 		if !(referee{w}).ends(a, true) {
 			return
 		}

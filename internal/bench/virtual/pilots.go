@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"math"
 	"slices"
 
 	"example.org/tess/api"
@@ -55,7 +54,7 @@ func (w *world) modelled(e scenario.Event) bool {
 func (w *world) join(p *pilot) {
 	w.born++
 	p.id, w.living[w.born] = w.born, p
-	w.present += p.Slots
+	w.present, p.software = w.present+p.Slots, map[scenario.Label]bool{}
 	w.sched.SetPilot(p.id, p.machine())
 }
 
@@ -68,11 +67,15 @@ type corpse struct {
 
 // stop ends a pilot's process. With notice its jobs save first.
 func (w *world) stop(p *pilot, notice bool) corpse {
+	cause := api.Cause_CAUSE_LOST
+	if notice && !p.frozen {
+		cause = api.Cause_CAUSE_RECLAIMED
+	}
 	for _, a := range p.attempts {
-		w.interrupt(a, notice && !p.frozen)
+		w.interrupt(a, cause)
 	}
 	for _, a := range p.uploads {
-		w.interrupt(a, false)
+		w.interrupt(a, api.Cause_CAUSE_LOST)
 		w.meter.LostOutputs++
 	}
 	c := corpse{p.id, &pilot{Pilot: p.Pilot, region: p.region, attempts: append(p.attempts, p.uploads...)}, api.Cause_CAUSE_LOST}
@@ -88,7 +91,9 @@ func (w *world) stop(p *pilot, notice bool) corpse {
 	return c
 }
 
-func (w *world) interrupt(a *attempt, save bool) {
+// interrupt ends a unfinished. One that is asked to stop, or has notice of a reclaim, saves first.
+func (w *world) interrupt(a *attempt, cause api.Cause) {
+	reclaimed := cause == api.Cause_CAUSE_RECLAIMED
 	w.become(a, over)
 	j := a.job
 	kept := a.from
@@ -97,11 +102,10 @@ func (w *world) interrupt(a *attempt, save bool) {
 	case j.Divisible():
 		kept = max(kept, a.steps.begin(a.steps.at(a.done)))
 	case !j.Checkpoints || j.Tag == scenario.TagFails:
-	case save:
+	case (reclaimed || cause == api.Cause_CAUSE_STOPPED) && a.done > a.from && w.saveOnLeaving(a, reclaimed):
 		kept = a.done
 	default:
-		interval := w.CheckpointIntervalS * a.pace
-		kept += math.Floor((a.done-a.from)/interval) * interval
+		kept = w.lastCheckpoint(a, a.done)
 	}
 	if kept > a.from {
 		j.savedLag += a.lag * (kept - a.from) / (a.done - a.from)
@@ -121,7 +125,7 @@ func (w *world) repace(p *pilot) {
 			continue
 		}
 		w.become(a, a.state)
-		if a.pace = p.Pace() * min(1, float64(p.GPUs)/float64(wanted)); a.state == computing {
+		if a.pace = a.fullPace * min(1, float64(p.GPUs)/float64(wanted)); a.state == computing {
 			w.advance(a)
 		}
 	}

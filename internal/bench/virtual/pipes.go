@@ -3,12 +3,14 @@ package virtual
 import (
 	"container/heap"
 	"math"
+	"slices"
 )
 
 // A pipe is a rate that its flows share equally, as TCP connections do: a site's link one way, a
 // region's way out, a cache's serving or a store's intake. One without a limit is nil.
 type pipe struct {
 	rate    float64
+	each    float64 // the most that one flow gets in a second, if there is such a limit
 	level   float64 // the bytes that a flow would have had by now, had it always been here
 	live    int
 	shares  shares
@@ -52,6 +54,49 @@ func pour(bytes float64, done func(), through ...*pipe) (f *flow) {
 		p.live++
 	}
 	return f
+}
+
+// pourOrDo is pour that calls done at once if nothing holds the bytes back.
+func pourOrDo(bytes float64, done func(), through ...*pipe) *flow {
+	f := pour(bytes, done, through...)
+	if f == nil {
+		done()
+	}
+	return f
+}
+
+// underWay reports whether a flow, which may be nil, has neither arrived nor been cancelled.
+func (f *flow) underWay() bool {
+	return f != nil && slices.ContainsFunc(f.shares[:], func(s share) bool { return s.pipe != nil })
+}
+
+// most is what its flows could take in one step, whatever its rate.
+func (p *pipe) most(step float64) float64 {
+	if p.each == 0 {
+		return math.Inf(1)
+	}
+	return p.each * step * float64(p.live)
+}
+
+// turns let so many transfers be under way, in the order in which they ask.
+type turns struct {
+	free    int
+	waiting []func(endTurn func())
+}
+
+func (t *turns) take(begin func(endTurn func())) {
+	if t.free == 0 {
+		t.waiting = append(t.waiting, begin)
+		return
+	}
+	t.free--
+	begin(func() {
+		if t.free++; len(t.waiting) > 0 {
+			next := t.waiting[0]
+			t.waiting = t.waiting[1:]
+			t.take(next)
+		}
+	})
 }
 
 // cancel stops a flow, which may be nil.

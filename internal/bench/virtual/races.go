@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"math"
 	"slices"
 
 	"example.org/tess/api"
@@ -69,12 +68,12 @@ func (r referee) rival(id schedule.AttemptID) (schedule.Job, bool) {
 // lastSave is how much of its job's compute is behind a's newest save.
 func (r referee) lastSave(a *attempt) float64 {
 	done := a.reached(r.now)
-	switch interval := r.CheckpointIntervalS * a.pace; {
+	switch {
 	case a.racer:
 	case a.job.Divisible():
 		return max(a.from, a.steps.begin(a.steps.at(done)))
 	case a.job.Checkpoints && a.job.Tag != scenario.TagFails:
-		return a.from + math.Floor((done-a.from)/interval)*interval
+		return r.lastCheckpoint(a, done)
 	}
 	return a.from
 }
@@ -112,7 +111,7 @@ func (r referee) ends(a *attempt, finished bool) bool {
 func (r referee) kill(a *attempt) {
 	p, is := a.pilot, func(o *attempt) bool { return o == a }
 	r.races.LostS += (r.now - a.bound) * float64(a.job.Cores)
-	r.interrupt(a, false)
+	r.interrupt(a, api.Cause_CAUSE_OUTRUN)
 	p.attempts = slices.DeleteFunc(p.attempts, is)
 	if p.uploads = slices.DeleteFunc(p.uploads, is); len(p.uploads) > 0 {
 		r.upload(p.uploads[0])

@@ -28,6 +28,8 @@ type Result struct {
 		Redone    float64 `json:"redone"`
 	} `json:"slot_s"`
 	Turnaround scenario.Turnarounds `json:"turnaround"`
+	// WorstUser is the highest, among users, of their tasks' total turnaround over that under fluid fair share.
+	WorstUser float64 `json:"worst_user_over_fair"`
 	// Bindings counts those of jobs, pieces and merges, and Trims the running attempts that gave up steps.
 	Bindings int   `json:"bindings"`
 	Trims    int   `json:"trims"`
@@ -60,16 +62,18 @@ type Night struct {
 	// Of the slot time that was stalled, that which waited for a region's link, and for its caches or the site's link.
 	LinkWaitS float64 `json:"link_wait_slot_s"`
 	ReadWaitS float64 `json:"read_wait_slot_s"`
-	// WorstUser is the highest, among users, of their tasks' total turnaround over that under fluid fair share.
-	WorstUser float64 `json:"worst_user_over_fair"`
 	Meter
 }
 
 // A Meter counts bytes, unless its names say otherwise.
 type Meter struct {
 	FromOrigins float64 `json:"from_origins"`
+	Passes      float64 `json:"archives_read_whole"`
+	Ranges      float64 `json:"archives_read_for_sending"` // both only where the archive is limited
+	Saves       float64 `json:"saves_over_sites_links"`
+	Software    float64 `json:"software_over_sites_links"`
 	Lent        float64 `json:"between_regions"`
-	Missed      float64 `json:"fetched_for_waiting_jobs"` // of those two; the rest was staged
+	Missed      float64 `json:"fetched_for_waiting_jobs"` // of those from origins and other regions; the rest was staged
 	Parts       float64 `json:"steps_outputs_between_regions"`
 	Served      float64 `json:"served"`
 	Uploaded    float64 `json:"outputs_over_links"`
@@ -216,7 +220,7 @@ func (w *world) result() *Result {
 		ended[i] = w.tasks[i].endedS
 	}
 	r.LeftOut, r.Turnaround = w.leftOut, w.Turnarounds(w.archive, ended)
-	if w.extended || w.ScoredFromS > 0 {
+	if r.WorstUser = w.worstUser(r.Turnaround.Tasks); w.extended || w.ScoredFromS > 0 {
 		r.Night = w.night(r)
 	}
 	r.Turnaround.Tasks, r.Bindings, r.Trims = nil, w.bindings, w.trims
@@ -241,12 +245,16 @@ func (w *world) night(r *Result) *Night {
 	for _, reg := range w.regions {
 		n.Uploaded += reg.out.carried
 	}
+	return n
+}
+
+func (w *world) worstUser(tasks []scenario.TaskTurnaround) (worst float64) {
 	took, ideal := map[scenario.Label]float64{}, map[scenario.Label]float64{}
-	for _, t := range r.Turnaround.Tasks {
+	for _, t := range tasks {
 		took[t.User], ideal[t.User] = took[t.User]+t.TookS, ideal[t.User]+t.IdealS
 	}
 	for user := range took {
-		n.WorstUser = max(n.WorstUser, took[user]/max(ideal[user], w.step))
+		worst = max(worst, took[user]/max(ideal[user], w.step))
 	}
-	return n
+	return worst
 }

@@ -33,7 +33,7 @@ type Options struct {
 	// each region when a replay is slower than its model. See journal/model-check.md.
 	First string
 	// AsReplayed counts the hour for which a job may go unsaved as 60 leases, as a replay's grid does, and not as twelve save intervals,
-	// which it stands for. It is off because that keeps far fewer jobs on steady machines than a real night would. Turn it on to compare with a replay;
+	// which it stands for, and tells the leader no rate of a cache or a site. It is off because that keeps far fewer jobs on steady machines than a real night would. Turn it on to compare with a replay;
 	// see journal/model-check.md.
 	AsReplayed bool
 	// UnnamedColumns has no user name any columns, so that a task's are known only once one of its jobs has read a file and reported.
@@ -58,6 +58,7 @@ type world struct {
 	lease       float64
 	pieceStartS float64
 	extended    bool
+	limited     bool // some archive is
 	blocks      blocks
 	selections  selections
 	elections   int // under way

@@ -30,6 +30,7 @@ type job struct {
 	data      float64 // see dataBytes
 	row       steps   // see stepsOf
 	stockedIn string
+	imaged    bool // its checkpoints are images of its memory
 	crashed   [scenario.MostCrashes]bool
 }
 
@@ -59,9 +60,10 @@ type pilot struct {
 	cuts        int     // silences under way that outlast its lease
 	backlog     float64 // bytes of inputs that it is copying
 	uploads     []*attempt
-	id          uint64 // its incarnation; 0 while it is down
-	frozen      bool   // it computes nothing
-	epoch       int    // counts its stops, so that the end of an older pause does nothing
+	software    map[scenario.Label]bool // by user
+	id          uint64                  // its incarnation; 0 while it is down
+	frozen      bool                    // it computes nothing
+	epoch       int                     // counts its stops, so that the end of an older pause does nothing
 	attempts    []*attempt
 }
 
@@ -82,12 +84,16 @@ type attempt struct {
 
 	bound, stalledS float64
 	pace            float64 // seconds of compute in a second
+	fullPace        float64 // that, if it shares no GPU
 	lag             float64 // how much longer than its compute that has taken
 	movable, racer  bool
 	kept            bool     // it has finished on an island
 	reads           []read   // that it has yet to finish
 	awaits          *replica // which lacks some of the first
 	flow            *flow    // of the first, or of its output
+	loads           []load   // that it has yet to begin
+	loading, saving *flow
+	stored          float64 // the compute behind the newest checkpoint that it has stored, if the scenario is itemised
 }
 
 type state int
@@ -112,6 +118,10 @@ func (w *world) loadWork() {
 			src := &w.Jobs[at]
 			j := &w.jobs[at]
 			*j = job{Job: src, inputs: make([]int32, 0, len(src.Inputs))}
+			if j.imaged = w.AutoSave && src.AutoSave != nil && src.GPUs == 0; j.imaged {
+				src = new(*src)
+				src.Checkpoints, j.Job = true, src
+			}
 			for _, name := range src.Inputs {
 				j.inputs = append(j.inputs, w.archive.Index(name))
 			}
@@ -197,12 +207,13 @@ func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 	p := w.living[b.Pilot]
 	j.waiting, j.awayIn = false, ""
 	j.launches++
-	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now, bound: w.now, pace: p.Pace()}
+	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now, bound: w.now}
 	if j.Divisible() {
 		a.steps = w.stepsOf(j.job)
 		a.from, a.goal = max(a.from, a.steps.begin(int(b.ID.Piece))), a.steps.begin(int(j.end))
 	}
-	a.done = a.from
+	a.done, a.pace = a.from, w.startingPace(a)
+	a.fullPace = a.pace
 	w.bindings++
 	w.attempts[a.id], j.live = a, append(j.live, a)
 	if j.twin != nil {
@@ -231,6 +242,12 @@ func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 			w.after(start, func() { w.restart(a) })
 			return a
 		}
+	}
+	if !j.Divisible() || j.merge() {
+		start += w.StartS
+	}
+	if w.Itemised() && j.Checkpoints && !j.Divisible() && j.Commits() {
+		w.after(start, func() { w.keepSaving(a) })
 	}
 	if j.Divisible() || w.extended {
 		w.after(start, func() { w.observe(a) })
@@ -263,6 +280,7 @@ func (w *world) prepare(a *attempt) (wait float64, goesOn bool) {
 		w.repace(a.pilot)
 	}
 	a.reads = w.planReads(a)
+	w.listLoads(a)
 	return wait, true
 }
 
@@ -278,10 +296,10 @@ func (w *world) preempt(p *pilot, id schedule.AttemptID) {
 	w.leave(p.attempts[at], api.Cause_CAUSE_STOPPED)
 }
 
-// leave ends an attempt early, on a pilot that lives on. Only one that is asked to stop saves first.
+// leave ends an attempt early, on a pilot that lives on.
 func (w *world) leave(a *attempt, cause api.Cause) {
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(o *attempt) bool { return o == a })
-	w.interrupt(a, cause == api.Cause_CAUSE_STOPPED)
+	w.interrupt(a, cause)
 	w.after(w.Latency, func() { w.retry(a, cause) })
 }
 
@@ -301,6 +319,9 @@ func (w *world) become(a *attempt, s state) {
 		w.dropReads(a)
 	}
 	if s == over && a.state != over {
+		a.loading.cancel()
+		a.saving.cancel()
+		w.saveSteps(a)
 		delete(w.attempts, a.id)
 		w.charge(string(a.job.User), (w.now-a.bound)*float64(a.job.Cores))
 		if a.job.GPUs > 0 {
@@ -351,6 +372,10 @@ func (w *world) advance(a *attempt) {
 	}
 	if a.pilot.frozen {
 		w.become(a, starting)
+		return
+	}
+	if !w.fetchLoads(a) {
+		w.become(a, reading)
 		return
 	}
 	w.become(a, computing)
