@@ -70,17 +70,18 @@ type Night struct {
 	presence map[string][]scenario.Span
 	lent     int // pilots started by factories
 
-	jobs       []*job
-	submits    map[string][]timed[history.Submit] // by key
-	statuses   map[uint64][]timed[history.Status]
-	deliveries map[uint64][]timed[history.Delivery]
-	reads      []*history.Read
-	sent       []timed[history.Sent]
-	links      []timed[map[string]shaper.Counts]
-	faults     []timed[history.Fault]
-	disks      []*history.Disk
-	exits      []timed[history.Exit]
-	machines   []history.Machine
+	jobs         []*job
+	submits      map[string][]timed[history.Submit] // by key
+	statuses     map[uint64][]timed[history.Status]
+	deliveries   map[uint64][]timed[history.Delivery]
+	reads        []*history.Read
+	sent         []timed[history.Sent]
+	links        []timed[map[string]shaper.Counts]
+	faults       []timed[history.Fault]
+	disks        []*history.Disk
+	exits        []timed[history.Exit]
+	machines     []history.Machine
+	archiveBytes int64
 
 	violations []string
 	counted    map[string]int
@@ -163,6 +164,8 @@ func (n *Night) add(e *history.Entry, named func(scenario.Label) *job) {
 		n.disks = append(n.disks, e.Disk)
 	case e.Exit != nil:
 		n.exits = append(n.exits, timed[history.Exit]{e.T, e.Exit})
+	case e.Archive != nil:
+		n.archiveBytes += e.Archive.Bytes
 	case e.Machine != nil:
 		n.machines = append(n.machines, *e.Machine)
 	}

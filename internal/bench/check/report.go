@@ -28,6 +28,7 @@ type Report struct {
 
 	InboundBytes      int64   `json:"inbound_bytes"`
 	OriginBytes       int64   `json:"origin_bytes"`
+	ArchiveBytes      int64   `json:"archive_bytes,omitempty"` // that origins read, of archives whose rate is limited
 	InboundOverRead   float64 `json:"inbound_over_read"`
 	WorstRefetchRatio float64 `json:"worst_refetch_ratio"`
 
@@ -98,7 +99,7 @@ func (r *Report) Broken() []string { return slices.Concat(r.Violations, r.P6Viol
 
 // Judge checks every promise and computes every figure.
 func (n *Night) Judge() *Report {
-	r := &Report{Policy: cmp.Or(n.start.Policy, "default"), Machines: n.machines, Warnings: []string{}}
+	r := &Report{Policy: cmp.Or(n.start.Policy, "default"), Machines: n.machines, ArchiveBytes: n.archiveBytes, Warnings: []string{}}
 	if n.start.Peer {
 		for _, link := range n.linkTotals() {
 			r.InboundBytes += link.In

@@ -19,6 +19,9 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "slot-seconds: %.0f computing, %.0f stalled (%.1f%% of bound), %.0f idle (%.0f of it overhead), %.0f redone\n",
 		r.SlotS.Computing, r.SlotS.Stalled, 100*r.StalledShare, r.SlotS.Idle, r.OverheadSlotS, r.SlotS.Redone)
 	fmt.Fprintf(&b, "links: %.0f MB in, %.2f%% of bytes read; worst refetch ratio %.3f\n", float64(r.InboundBytes)/1e6, 100*r.InboundOverRead, r.WorstRefetchRatio)
+	if r.ArchiveBytes > 0 {
+		fmt.Fprintf(&b, "archives: %.0f MB read, %.2f times what origins sent\n", float64(r.ArchiveBytes)/1e6, float64(r.ArchiveBytes)/float64(max(r.OriginBytes, 1)))
+	}
 	fmt.Fprintf(&b, "p99: slot wait %.3f s (settled %.3f s), small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
 		r.SlotWaitP99S, r.SettledWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
 	fmt.Fprintf(&b, "tasks' turnaround, median and p99: small %v; medium %v; large %v\n", r.Turnaround.Small, r.Turnaround.Medium, r.Turnaround.Large)

@@ -37,6 +37,7 @@ type Entry struct {
 	Sent      *Sent                    `json:"sent,omitempty"`
 	Links     map[string]shaper.Counts `json:"links,omitempty"`
 	Disk      *Disk                    `json:"disk,omitempty"`
+	Archive   *Archive                 `json:"archive,omitempty"`
 	Fault     *Fault                   `json:"fault,omitempty"`
 	Exit      *Exit                    `json:"exit,omitempty"`
 	Loan      *Loan                    `json:"loan,omitempty"`
@@ -52,6 +53,12 @@ type Start struct {
 	LeaseS  float64   `json:"lease_s"`
 	// Peer marks another system's night. It never made tess's promises, so only its results and their number are checked.
 	Peer bool `json:"peer,omitempty"`
+}
+
+// Archive is what an origin has read in the night of an archive whose rate is limited.
+type Archive struct {
+	Origin string `json:"origin"`
+	Bytes  int64  `json:"bytes"`
 }
 
 // End marks the moment when every task had ended, or the limit was reached.

@@ -45,6 +45,8 @@ type machine struct {
 	witness *witness.Witness
 	crashed func(error) // told of a process that ended by itself
 
+	archives map[string]*shaper.Archive // by origin, if they have limits
+
 	network *shaper.Network // nil when the network is a real one
 	// gate then stands in for it, for the pilots that will be cut off one by one. It neither delays nor limits.
 	gate  *shaper.Network
@@ -194,6 +196,8 @@ func (m *machine) probe(ctx context.Context) {
 // night plays the events and watches the machine from time 0 until work returns.
 func (m *machine) night(ctx context.Context, zero time.Time, work func()) {
 	ctx, end := context.WithCancel(ctx)
+	m.limitArchives(true)
+	defer m.limitArchives(false)
 	var watchers sync.WaitGroup
 	watchers.Go(func() { watch.Links(ctx, m.log, m.network) })
 	watchers.Go(func() { watch.Load(ctx, m.log, m.name) })
@@ -239,6 +243,7 @@ func (m *machine) close(warmed time.Time) error {
 	if m.proxy != nil {
 		errs = append(errs, m.proxy.Close())
 	}
+	errs = append(errs, m.closeArchives())
 	if !warmed.IsZero() {
 		errs = append(errs, m.copyAccessLogs(warmed))
 	}

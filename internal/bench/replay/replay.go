@@ -117,6 +117,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	u, err := m.setUpAlone(ctx, setUp, o)
 	if err == nil {
 		m.network.Freeze()
+		m.limitArchives(true)
 		warmed = time.Now()
 		m.say("loading jobs")
 		err = errors.Join(m.applyCaps(setUp, o.Policy, o.MaxQueued), m.all(m.offline, (*process).kill), u.Load(setUp, loadPatience), m.snapshot())
@@ -153,6 +154,9 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	m.nodes = nodes(&m.scenario.Topology, m.work, m.out, self)
 	m.adopt(func(node) bool { return true })
 	m.network = shaper.New(&m.scenario.Topology)
+	if err := m.serveArchives(ctx); err != nil {
+		return nil, err
+	}
 	if m.proxy, err = shaper.Listen(ctx, m.network); err != nil {
 		return nil, err
 	}
@@ -186,11 +190,11 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	if m.destinations, err = u.DeliverTo(m.work.path("destination"), o.DeliverAll); err != nil {
 		return nil, err
 	}
-	if err := u.Register(setUp); err != nil {
+	if err := errors.Join(u.Register(setUp), u.AddSoftware(setUp, m.work.path("software"))); err != nil {
 		return nil, err
 	}
 	m.say("warming the caches")
-	return u, m.warm(setUp)
+	return u, errors.Join(m.warm(setUp), m.passTheDay(setUp))
 }
 
 // open prepares the grid's folder, and what a machine needs in order to talk to the grid and its jobs.

@@ -79,6 +79,9 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 		}
 		syscall.Sync() // so that the copy is there after a power cut
 	}
+	if err := m.serveArchives(ctx); err != nil {
+		return err
+	}
 	spec := p.spec(s, m.nodes, program)
 	if err := m.gatePilots(ctx, spec.Nodes); err != nil {
 		return err
@@ -194,7 +197,7 @@ func (m *machine) leadShare(ctx context.Context, p *plan, self string, zero time
 		if u, err = users.New(ctx, m.scenario, m.admin, m.log, self, p.Socket); err != nil {
 			return err
 		}
-		return u.Register(ctx)
+		return errors.Join(u.Register(ctx), u.AddSoftware(ctx, m.work.path("software")))
 	})
 	if err != nil {
 		return err

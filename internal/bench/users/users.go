@@ -86,13 +86,13 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 		type way struct {
 			at                  float64
 			saves, streams, gpu bool
-			columns             string
+			columns, software   string
 			deliver             bool
 		}
 		ways := map[way]*batch{}
 		for _, i := range t.Jobs {
 			j := &s.Jobs[i]
-			w := way{j.SubmitS, j.Saves(), j.Streams(), j.GPUs > 0, j.Columns, j.Deliver}
+			w := way{j.SubmitS, j.Saves(), j.Streams(), j.GPUs > 0, j.Columns, softwareName(j), j.Deliver}
 			if ways[w] == nil || ways[w].bytes > batchBytes {
 				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
@@ -135,7 +135,7 @@ func (u *Users) command(which string, args ...string) []string {
 // spec is what the batch's user could know of it: not its jobs' lengths, nor their tags.
 func (u *Users) spec(b *batch) *api.TaskSpec {
 	first := b.jobs[0]
-	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Keeping: b.keeping, Program: &api.Program{
+	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Keeping: b.keeping, Software: softwareName(first), Program: &api.Program{
 		Command: u.command(job.Command, "{inputs}"), Env: job.Environment(), Outputs: []string{job.ResultFile}, Stream: first.Streams(),
 	}}
 	if !u.HideColumns {
