@@ -38,6 +38,7 @@ type comparer struct {
 	name  string
 	size  generate.Options
 	reuse bool
+	limit float64
 	replay.Options
 	virtual.Product
 }
@@ -74,6 +75,7 @@ The exit code is 1 if a replay broke a promise or did not finish.`,
 		},
 	}
 	replayFlags(cmd, &c.Options)
+	limitFlag(cmd, &c.limit)
 	addScenarioFlags(cmd, &c.size)
 	addWhatIfFlags(cmd, &c.Product)
 	cmd.Flags().StringVar(&list, "seeds", "1-12", "a `list` of seeds and ranges")
@@ -122,7 +124,7 @@ func (c *comparer) replay(ctx context.Context, s *scenario.Scenario, out string)
 		return err
 	}
 	defer log.Close()
-	cmd := exec.CommandContext(ctx, self, "replay", dir, "--out", out, "--work", c.Work, "--tess", c.Tess)
+	cmd := exec.CommandContext(ctx, self, "replay", dir, "--out", out, "--work", c.Work, "--tess", c.Tess, "--limit", fmt.Sprint(c.limit))
 	cmd.Stdout, cmd.Stderr, cmd.Cancel = log, log, func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it stops its grid
 	return cmd.Run()
 }

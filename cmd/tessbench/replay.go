@@ -33,6 +33,10 @@ func policyFlag(cmd *cobra.Command, policy *string) {
 	cmd.Flags().StringVar(policy, "policy", "", "the scheduling policy's `name`, such as blind or warm-first (default: the grid's)")
 }
 
+func limitFlag(cmd *cobra.Command, limit *float64) {
+	cmd.Flags().Float64Var(limit, "limit", 0, "give up after so many `seconds` (default: the scenario's limit_s)")
+}
+
 func newReplayCommand() *cobra.Command {
 	var o replay.Options
 	var limit float64
@@ -67,7 +71,7 @@ func newReplayCommand() *cobra.Command {
 	cmd.Flags().IntVar(&o.ExitOnSave, "exit-on-save", 0, "have one task in `N` exit 85 and restart at each save (default: all save on a signal)")
 	cmd.Flags().BoolVar(&o.DeliverAll, "deliver", false, "deliver every task to a folder, and have the stores drop their copies of every other one")
 	cmd.Flags().BoolVar(&o.LearnColumns, "learn-columns", false, "submit tasks without --columns, so that the grid must learn them")
-	cmd.Flags().Float64Var(&limit, "limit", 0, "give up after so many `seconds` (default: the scenario's limit_s)")
+	limitFlag(cmd, &limit)
 	return cmd
 }
 

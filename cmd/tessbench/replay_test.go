@@ -79,6 +79,27 @@ func TestSmallHeavyNightKeepsEveryPromise(t *testing.T) {
 	}
 }
 
+// The real night, shrunk likewise: its origins read whole files from archives that the replay holds to their rates, and its users have software.
+func TestSmallRealNightKeepsEveryPromiseAndIsComparedWithTheModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	binary, out := filepath.Join(dir, "tessbench"), filepath.Join(dir, "out")
+	build(t, binary)
+	run(t, binary, "compare", "real-night", "--seeds", "1", "--scale", "0.02", "--length", "0.05", "--regions", "2", "--divisible", "0.2", "--out", out, "--work", dir, "--limit", "400")
+
+	var report check.Report
+	s, err := scenario.Load(filepath.Join(out, "1", "scenario"))
+	if err := errors.Join(err, scenario.ReadJSON(filepath.Join(out, "1", reportFile), &report)); err != nil {
+		t.Fatal(err)
+	}
+	if read := float64(report.ArchiveBytes); read < s.Bounds.LeastOriginBytes || read > 2*s.Origins[0].ArchiveBytesPerS*(*report.FinishS+30) {
+		t.Errorf("the archives gave %.0f bytes, where jobs need %.0f: %s", read, s.Bounds.LeastOriginBytes, report.Summary())
+	}
+}
+
 func build(t *testing.T, binary string) {
 	t.Helper()
 	run(t, "go", "build", "-buildvcs=false", "-ldflags=-s", "-o", binary, ".")

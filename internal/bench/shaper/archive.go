@@ -99,11 +99,11 @@ func (b pacedBody) Write(p []byte) (written int, err error) {
 		if err = flow.Sleep(b.request.Context(), time.Until(due)); err != nil {
 			break
 		}
+		a.sent.Add(int64(n))
 		if n, err = b.ResponseWriter.Write(p[written : written+n]); err == nil {
 			err = http.NewResponseController(b.ResponseWriter).Flush()
 		}
 		written += n
-		a.sent.Add(int64(n))
 	}
 	return written, err
 }
