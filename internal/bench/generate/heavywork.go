@@ -143,7 +143,8 @@ func (h *heavy) drawLengths(drafts []*draft) {
 	}
 	byRank := slices.SortedStableFunc(slices.Values(drafts), func(a, b *draft) int { return cmp.Compare(rank[a], rank[b]) })
 	if h.long {
-		deal(byRank, (*draft).count, func(d *draft, place float64) { d.ComputeS = tracedLength(place) * h.second })
+		lengths := tracedLengths()
+		deal(byRank, (*draft).count, func(d *draft, place float64) { d.ComputeS = max(1, lengths.at(place)) * h.second })
 		return
 	}
 	median := h.jobS

@@ -10,7 +10,7 @@ import (
 // long-jobs is the real night with the trace's own lengths, of 170 minutes on average and 98 hours at most. Its "night" lasts
 // four days and has three times the jobs, so that the slots and not the one longest job set the bound.
 func (h *heavy) lengthen() {
-	h.nightS, h.longestS, h.named = 96*hour*h.second, tracedLength(1)*h.second, 3*heavyNamed
+	h.nightS, h.longestS, h.named = 96*hour*h.second, tracedLengths().at(1)*h.second, 3*heavyNamed
 }
 
 // matchTrace keeps the jobs' order by length, and gives each the length that has its place in the trace.
@@ -28,8 +28,9 @@ func (h *heavy) matchTrace() {
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b *scenario.Job) int { return cmp.Compare(a.ComputeS, b.ComputeS) })
+	lengths := tracedLengths()
 	deal(jobs, func(*scenario.Job) float64 { return 1 }, func(j *scenario.Job, place float64) {
-		j.ComputeS = max(0.001, ms(tracedLength(place)*h.second))
+		j.ComputeS = max(0.001, ms(max(1, lengths.at(place))*h.second))
 	})
 	for k, t := range tasks {
 		at, grown := t.SubmitS, h.TaskWork(t)/before[k]

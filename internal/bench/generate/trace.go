@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 )
 
 // panda/README.md credits these statistics of a real trace, and gives their limits.
@@ -34,16 +33,14 @@ func numbers(line string) (row []float64) {
 	return row
 }
 
-var tracedLengths = sync.OnceValue(func() (q quantiles) {
+// tracedLengths are the seconds of all of the trace's jobs.
+func tracedLengths() (q quantiles) {
 	for _, line := range strings.Fields(lengthsCSV)[1:] {
 		row := numbers(line)
 		q.percents, q.values = append(q.percents, row[0]), append(q.values, row[1])
 	}
 	return q
-})
-
-// tracedLength is the seconds of the job at a place, from 0 to 1, among all of the trace's.
-func tracedLength(place float64) float64 { return max(1, tracedLengths().at(place)) }
+}
 
 // tracedSpreads are equally common shapes of the lengths of a task's jobs.
 func tracedSpreads() (shapes []quantiles) {
