@@ -40,6 +40,8 @@ const (
 	TailFetchProcedure = "/tess.v1.Tail/Fetch"
 	// TailFollowProcedure is the fully-qualified name of the Tail's Follow RPC.
 	TailFollowProcedure = "/tess.v1.Tail/Follow"
+	// TailReceivedProcedure is the fully-qualified name of the Tail's Received RPC.
+	TailReceivedProcedure = "/tess.v1.Tail/Received"
 	// TailRebaseProcedure is the fully-qualified name of the Tail's Rebase RPC.
 	TailRebaseProcedure = "/tess.v1.Tail/Rebase"
 )
@@ -52,6 +54,8 @@ type TailClient interface {
 	Fetch(context.Context, *TailRequest) (*connect.ServerStreamForClient[TailPart], error)
 	// Follow takes a leader's appends, of which the first must claim the store.
 	Follow(context.Context) (*connect.BidiStreamForClientSimple[TailAppend, TailAck], error)
+	// Received says how much of a state has come in a Rebase that broke off.
+	Received(context.Context, *TailStanding) (*TailPart, error)
 	// Rebase takes a state from the leader that has claimed the store, in place of the last and of the entries that it reflects.
 	Rebase(context.Context) (*connect.ClientStreamForClientSimple[TailPart, TailAck], error)
 }
@@ -85,6 +89,12 @@ func NewTailClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(tailMethods.ByName("Follow")),
 			connect.WithClientOptions(opts...),
 		),
+		received: connect.NewClient[TailStanding, TailPart](
+			httpClient,
+			baseURL+TailReceivedProcedure,
+			connect.WithSchema(tailMethods.ByName("Received")),
+			connect.WithClientOptions(opts...),
+		),
 		rebase: connect.NewClient[TailPart, TailAck](
 			httpClient,
 			baseURL+TailRebaseProcedure,
@@ -96,10 +106,11 @@ func NewTailClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 
 // tailClient implements TailClient.
 type tailClient struct {
-	look   *connect.Client[TailRequest, TailStanding]
-	fetch  *connect.Client[TailRequest, TailPart]
-	follow *connect.Client[TailAppend, TailAck]
-	rebase *connect.Client[TailPart, TailAck]
+	look     *connect.Client[TailRequest, TailStanding]
+	fetch    *connect.Client[TailRequest, TailPart]
+	follow   *connect.Client[TailAppend, TailAck]
+	received *connect.Client[TailStanding, TailPart]
+	rebase   *connect.Client[TailPart, TailAck]
 }
 
 // Look calls tess.v1.Tail.Look.
@@ -121,6 +132,15 @@ func (c *tailClient) Follow(ctx context.Context) (*connect.BidiStreamForClientSi
 	return c.follow.CallBidiStreamSimple(ctx)
 }
 
+// Received calls tess.v1.Tail.Received.
+func (c *tailClient) Received(ctx context.Context, req *TailStanding) (*TailPart, error) {
+	response, err := c.received.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Rebase calls tess.v1.Tail.Rebase.
 func (c *tailClient) Rebase(ctx context.Context) (*connect.ClientStreamForClientSimple[TailPart, TailAck], error) {
 	return c.rebase.CallClientStreamSimple(ctx)
@@ -134,6 +154,8 @@ type TailHandler interface {
 	Fetch(context.Context, *TailRequest, *connect.ServerStream[TailPart]) error
 	// Follow takes a leader's appends, of which the first must claim the store.
 	Follow(context.Context, *connect.BidiStream[TailAppend, TailAck]) error
+	// Received says how much of a state has come in a Rebase that broke off.
+	Received(context.Context, *TailStanding) (*TailPart, error)
 	// Rebase takes a state from the leader that has claimed the store, in place of the last and of the entries that it reflects.
 	Rebase(context.Context, *connect.ClientStream[TailPart]) (*TailAck, error)
 }
@@ -163,6 +185,12 @@ func NewTailHandler(svc TailHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(tailMethods.ByName("Follow")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tailReceivedHandler := connect.NewUnaryHandlerSimple(
+		TailReceivedProcedure,
+		svc.Received,
+		connect.WithSchema(tailMethods.ByName("Received")),
+		connect.WithHandlerOptions(opts...),
+	)
 	tailRebaseHandler := connect.NewClientStreamHandlerSimple(
 		TailRebaseProcedure,
 		svc.Rebase,
@@ -177,6 +205,8 @@ func NewTailHandler(svc TailHandler, opts ...connect.HandlerOption) (string, htt
 			tailFetchHandler.ServeHTTP(w, r)
 		case TailFollowProcedure:
 			tailFollowHandler.ServeHTTP(w, r)
+		case TailReceivedProcedure:
+			tailReceivedHandler.ServeHTTP(w, r)
 		case TailRebaseProcedure:
 			tailRebaseHandler.ServeHTTP(w, r)
 		default:
@@ -198,6 +228,10 @@ func (UnimplementedTailHandler) Fetch(context.Context, *TailRequest, *connect.Se
 
 func (UnimplementedTailHandler) Follow(context.Context, *connect.BidiStream[TailAppend, TailAck]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tail.Follow is not implemented"))
+}
+
+func (UnimplementedTailHandler) Received(context.Context, *TailStanding) (*TailPart, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tail.Received is not implemented"))
 }
 
 func (UnimplementedTailHandler) Rebase(context.Context, *connect.ClientStream[TailPart]) (*TailAck, error) {

@@ -166,8 +166,6 @@ type TailStanding struct {
 	Damaged       bool                   `protobuf:"varint,9,opt,name=damaged,proto3" json:"damaged,omitempty"`           // it has had more of the log, and lost that to damage
 	LedMs         int64                  `protobuf:"varint,10,opt,name=led_ms,json=ledMs,proto3" json:"led_ms,omitempty"` // when it last knew a leader to be at work, by its own clock
 	NowMs         int64                  `protobuf:"varint,11,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // by the same clock
-	Restarted     bool                   `protobuf:"varint,12,opt,name=restarted,proto3" json:"restarted,omitempty"`      // since it last heard a leader at work
-	Kept          *TailPoint             `protobuf:"bytes,13,opt,name=kept,proto3" json:"kept,omitempty"`                 // the last that a leader has sent
 	Denials       *Directory             `protobuf:"bytes,14,opt,name=denials,proto3" json:"denials,omitempty"`           // as in JoinRequest, if asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -280,20 +278,6 @@ func (x *TailStanding) GetNowMs() int64 {
 	return 0
 }
 
-func (x *TailStanding) GetRestarted() bool {
-	if x != nil {
-		return x.Restarted
-	}
-	return false
-}
-
-func (x *TailStanding) GetKept() *TailPoint {
-	if x != nil {
-		return x.Kept
-	}
-	return nil
-}
-
 func (x *TailStanding) GetDenials() *Directory {
 	if x != nil {
 		return x.Denials
@@ -361,7 +345,6 @@ type TailAppend struct {
 	Committed     *TailPoint             `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"`
 	After         *TailPoint             `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"` // the entry before these; unset if the store is not asked to keep any
 	Entries       []*TailEntry           `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
-	Kept          *TailPoint             `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"` // the leader, with an index up to which two stores have had its log
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,13 +410,6 @@ func (x *TailAppend) GetAfter() *TailPoint {
 func (x *TailAppend) GetEntries() []*TailEntry {
 	if x != nil {
 		return x.Entries
-	}
-	return nil
-}
-
-func (x *TailAppend) GetKept() *TailPoint {
-	if x != nil {
-		return x.Kept
 	}
 	return nil
 }
@@ -513,6 +489,7 @@ type TailPart struct {
 	State         []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`       // the next piece
 	End           bool                   `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`          // of the state
 	Entries       []*TailEntry           `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Skip          uint64                 `protobuf:"varint,5,opt,name=skip,proto3" json:"skip,omitempty"` // beside the standing of a Rebase: so many pieces are left out, which Received has said that the store has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +552,13 @@ func (x *TailPart) GetEntries() []*TailEntry {
 	return nil
 }
 
+func (x *TailPart) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
 var File_api_tail_proto protoreflect.FileDescriptor
 
 const file_api_tail_proto_rawDesc = "" +
@@ -588,7 +572,7 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\"?\n" +
 	"\vTailRequest\x12\x16\n" +
 	"\x06settle\x18\x01 \x01(\bR\x06settle\x12\x18\n" +
-	"\adenials\x18\x02 \x01(\bR\adenials\"\xfe\x03\n" +
+	"\adenials\x18\x02 \x01(\bR\adenials\"\xc4\x03\n" +
 	"\fTailStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06leader\x18\x02 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x120\n" +
@@ -601,36 +585,35 @@ const file_api_tail_proto_rawDesc = "" +
 	"\adamaged\x18\t \x01(\bR\adamaged\x12\x15\n" +
 	"\x06led_ms\x18\n" +
 	" \x01(\x03R\x05ledMs\x12\x15\n" +
-	"\x06now_ms\x18\v \x01(\x03R\x05nowMs\x12\x1c\n" +
-	"\trestarted\x18\f \x01(\bR\trestarted\x12&\n" +
-	"\x04kept\x18\r \x01(\v2\x12.tess.v1.TailPointR\x04kept\x12,\n" +
-	"\adenials\x18\x0e \x01(\v2\x12.tess.v1.DirectoryR\adenials\"7\n" +
+	"\x06now_ms\x18\v \x01(\x03R\x05nowMs\x12,\n" +
+	"\adenials\x18\x0e \x01(\v2\x12.tess.v1.DirectoryR\adenialsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"7\n" +
 	"\tTailEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\x97\x02\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xf5\x01\n" +
 	"\n" +
 	"TailAppend\x12*\n" +
 	"\x06leader\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x12+\n" +
 	"\x05claim\x18\x02 \x01(\v2\x15.tess.v1.TailStandingR\x05claim\x120\n" +
 	"\tcommitted\x18\x03 \x01(\v2\x12.tess.v1.TailPointR\tcommitted\x12(\n" +
 	"\x05after\x18\x04 \x01(\v2\x12.tess.v1.TailPointR\x05after\x12,\n" +
-	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentries\x12&\n" +
-	"\x04kept\x18\x06 \x01(\v2\x12.tess.v1.TailPointR\x04kept\"n\n" +
+	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentriesJ\x04\b\x06\x10\a\"n\n" +
 	"\aTailAck\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x1f\n" +
 	"\vwants_state\x18\x03 \x01(\bR\n" +
 	"wantsState\x12\x14\n" +
-	"\x05short\x18\x04 \x01(\bR\x05short\"\x93\x01\n" +
+	"\x05short\x18\x04 \x01(\bR\x05short\"\xa7\x01\n" +
 	"\bTailPart\x121\n" +
 	"\bstanding\x18\x01 \x01(\v2\x15.tess.v1.TailStandingR\bstanding\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x12,\n" +
-	"\aentries\x18\x04 \x03(\v2\x12.tess.v1.TailEntryR\aentries2\xd5\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x12.tess.v1.TailEntryR\aentries\x12\x12\n" +
+	"\x04skip\x18\x05 \x01(\x04R\x04skip2\x8b\x02\n" +
 	"\x04Tail\x123\n" +
 	"\x04Look\x12\x14.tess.v1.TailRequest\x1a\x15.tess.v1.TailStanding\x122\n" +
 	"\x05Fetch\x12\x14.tess.v1.TailRequest\x1a\x11.tess.v1.TailPart0\x01\x123\n" +
-	"\x06Follow\x12\x13.tess.v1.TailAppend\x1a\x10.tess.v1.TailAck(\x010\x01\x12/\n" +
+	"\x06Follow\x12\x13.tess.v1.TailAppend\x1a\x10.tess.v1.TailAck(\x010\x01\x124\n" +
+	"\bReceived\x12\x15.tess.v1.TailStanding\x1a\x11.tess.v1.TailPart\x12/\n" +
 	"\x06Rebase\x12\x11.tess.v1.TailPart\x1a\x10.tess.v1.TailAck(\x01B\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
@@ -663,29 +646,29 @@ var file_api_tail_proto_depIdxs = []int32{
 	0,  // 3: tess.v1.TailStanding.last:type_name -> tess.v1.TailPoint
 	0,  // 4: tess.v1.TailStanding.certain:type_name -> tess.v1.TailPoint
 	7,  // 5: tess.v1.TailStanding.directory:type_name -> tess.v1.Directory
-	0,  // 6: tess.v1.TailStanding.kept:type_name -> tess.v1.TailPoint
-	7,  // 7: tess.v1.TailStanding.denials:type_name -> tess.v1.Directory
-	0,  // 8: tess.v1.TailAppend.leader:type_name -> tess.v1.TailPoint
-	2,  // 9: tess.v1.TailAppend.claim:type_name -> tess.v1.TailStanding
-	0,  // 10: tess.v1.TailAppend.committed:type_name -> tess.v1.TailPoint
-	0,  // 11: tess.v1.TailAppend.after:type_name -> tess.v1.TailPoint
-	3,  // 12: tess.v1.TailAppend.entries:type_name -> tess.v1.TailEntry
-	0,  // 13: tess.v1.TailAppend.kept:type_name -> tess.v1.TailPoint
-	2,  // 14: tess.v1.TailPart.standing:type_name -> tess.v1.TailStanding
-	3,  // 15: tess.v1.TailPart.entries:type_name -> tess.v1.TailEntry
-	1,  // 16: tess.v1.Tail.Look:input_type -> tess.v1.TailRequest
-	1,  // 17: tess.v1.Tail.Fetch:input_type -> tess.v1.TailRequest
-	4,  // 18: tess.v1.Tail.Follow:input_type -> tess.v1.TailAppend
-	6,  // 19: tess.v1.Tail.Rebase:input_type -> tess.v1.TailPart
-	2,  // 20: tess.v1.Tail.Look:output_type -> tess.v1.TailStanding
-	6,  // 21: tess.v1.Tail.Fetch:output_type -> tess.v1.TailPart
-	5,  // 22: tess.v1.Tail.Follow:output_type -> tess.v1.TailAck
+	7,  // 6: tess.v1.TailStanding.denials:type_name -> tess.v1.Directory
+	0,  // 7: tess.v1.TailAppend.leader:type_name -> tess.v1.TailPoint
+	2,  // 8: tess.v1.TailAppend.claim:type_name -> tess.v1.TailStanding
+	0,  // 9: tess.v1.TailAppend.committed:type_name -> tess.v1.TailPoint
+	0,  // 10: tess.v1.TailAppend.after:type_name -> tess.v1.TailPoint
+	3,  // 11: tess.v1.TailAppend.entries:type_name -> tess.v1.TailEntry
+	2,  // 12: tess.v1.TailPart.standing:type_name -> tess.v1.TailStanding
+	3,  // 13: tess.v1.TailPart.entries:type_name -> tess.v1.TailEntry
+	1,  // 14: tess.v1.Tail.Look:input_type -> tess.v1.TailRequest
+	1,  // 15: tess.v1.Tail.Fetch:input_type -> tess.v1.TailRequest
+	4,  // 16: tess.v1.Tail.Follow:input_type -> tess.v1.TailAppend
+	2,  // 17: tess.v1.Tail.Received:input_type -> tess.v1.TailStanding
+	6,  // 18: tess.v1.Tail.Rebase:input_type -> tess.v1.TailPart
+	2,  // 19: tess.v1.Tail.Look:output_type -> tess.v1.TailStanding
+	6,  // 20: tess.v1.Tail.Fetch:output_type -> tess.v1.TailPart
+	5,  // 21: tess.v1.Tail.Follow:output_type -> tess.v1.TailAck
+	6,  // 22: tess.v1.Tail.Received:output_type -> tess.v1.TailPart
 	5,  // 23: tess.v1.Tail.Rebase:output_type -> tess.v1.TailAck
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_tail_proto_init() }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -145,9 +144,6 @@ func newRestoreCommand() *cobra.Command {
 					"To go back to this backup, stop them all, and then restore again.", dir)
 				return nil
 			}
-			if len(found.Unheard) > 0 {
-				note(cmd, "These stores did not answer: %s. If the grid's matchmakers are still at work, %s will never serve.", strings.Join(found.Unheard, ", "), dir)
-			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s Next:\n  tess matchmaker --dir %s --advertise %s\n"+
 				"and then start the other matchmakers with empty folders.\n", describeRestore(found), dir, address)
 			return nil
@@ -159,8 +155,8 @@ func newRestoreCommand() *cobra.Command {
 	f.StringVar(&name, "name", "matchmaker-0", "its name")
 	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`")
 	f.StringSliceVar(&from.Addresses, "store", nil, "the `HOST:PORT` of a store, if the backup knows none that runs")
-	f.StringSliceVar(&from.Without, "without", nil, "do without the store of this `NAME`, which is lost")
-	f.BoolVar(&from.BackupOnly, "backup-only", false, "forget all that came after the backup")
+	f.StringSliceVar(&from.Without, "without", nil, "declare the store of this `NAME` lost, and do without its log")
+	f.BoolVar(&from.BackupOnly, "backup-only", false, "forget all that came after the backup; the stores must still answer")
 	f.DurationVar(&from.Patience, "timeout", 15*time.Second, "how long to wait for a store")
 	f.StringVar(&from.Proxy, "proxy", "", "an HTTP proxy's `URL`, for reaching the stores (default: HTTPS_PROXY)")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
@@ -179,9 +175,6 @@ func describeRestore(found *logtail.Recovered) string {
 			"Repeat any admin's command which said that a restore would forget it."
 	case found.Whole:
 		return restored + ": nothing that anybody was told is lost."
-	case found.Unwitnessed:
-		return restored + ". No origin, cache or relay answers that has run since it last heard the matchmakers. The grid may have gone further with other stores, " +
-			skipped + "\nIf you added stores, restore again with --store HOST:PORT. To keep the ids, restore again with every origin, cache and relay running."
 	case found.From != "":
 		return restored + ". The grid may have gone further, " + skipped
 	}

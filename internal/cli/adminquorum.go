@@ -45,10 +45,12 @@ func newQuorumCommand() *cobra.Command {
 			return t.flush()
 		})
 	asJSON = jsonFlag(cmd)
-	lost := adminCommand("lost NAME", "Tell the matchmakers not to wait for one that will not come back", 1, declareLost)
-	lost.Long = "A matchmaker that starts waits to hear from all the others, in case its own disk is an old one.\n" +
-		"This tells those that are running not to wait for NAME. It is safe if none of them has an old or\n" +
-		"emptied disk; otherwise, what only that one and NAME had acknowledged is lost."
+	lost := adminCommand("lost NAME", "Tell the matchmakers not to wait for a matchmaker or store that will not come back", 1, declareLost)
+	lost.Long = "A matchmaker that starts waits to hear from all the others, or from the stores, in case its own disk is an old one.\n" +
+		"This tells those that are running not to wait for matchmaker NAME. It is safe if none of them has an old or\n" +
+		"emptied disk; otherwise, what only that one and NAME had acknowledged is lost.\n\n" +
+		"A new store counts only once two old ones have heard of it. This tells the leader not to wait for store NAME.\n" +
+		"Never start that store's old folder again, since a restore would believe it."
 	cmd.AddCommand(lost)
 	return cmd
 }
@@ -59,6 +61,13 @@ func declareLost(cmd *cobra.Command, c *client.Client, args []string) error {
 		return err
 	}
 	members = slices.DeleteFunc(members, func(m surveyed) bool { return m.State == unreachable })
+	if leader := slices.IndexFunc(members, func(m surveyed) bool { return m.State == "leader" }); leader >= 0 && members[leader].Peers[args[0]] == "" {
+		if _, err := members[leader].client.DeclareLost(cmd.Context(), &api.DeclareLostRequest{Name: args[0]}); err != nil {
+			return err
+		}
+		note(cmd, "The matchmakers no longer wait for %s. Replace it or remove it, and never start its old folder again.", args[0])
+		return nil
+	}
 	if slices.ContainsFunc(members, func(m surveyed) bool { return m.Name == args[0] }) {
 		return fmt.Errorf("%s is answering, so it is not lost; see `tess admin quorum`", args[0])
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func TestADrillThatHeardNoStoreNeverTakesThem(t *testing.T) {
 	testDrill(t, func(g *gridtest.Grid, restore ...string) {
 		proxy := httptest.NewServer(http.NotFoundHandler())
 		defer proxy.Close()
-		g.Run(append(restore, "--proxy", proxy.URL)...)
+		g.Run(append(restore, "--proxy", proxy.URL, "--without", strings.Join(named(g, "store"), ","))...)
 		made := time.Now()
 		for _, name := range named(g, "store") {
 			g.Eventually("the grid has worked on", func() bool {

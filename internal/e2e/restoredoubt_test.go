@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"bytes"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +11,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/node"
 )
 
 const nothingLost = "nothing that anybody was told is lost"
@@ -55,12 +52,12 @@ func TestARestoreCountsAStoreWithNoLogLeftAsLost(t *testing.T) {
 	wipe(t, g, append(named(g, "matchmaker"), stores[0])...)
 	rotLog(t, g, stores[1])
 	startNodes(t, g, stores[2])
-	g.Eventually("it is restored", func() bool { // the first try finds the damage
+	g.Eventually("it refuses", func() bool { // the first try finds the damage
 		_, said, code := g.Try(restoreInto(g, "b", "--without", stores[0])...)
-		if strings.Contains(said, nothingLost) {
+		if code == 0 {
 			t.Fatalf("with a task forgotten it says: %s", said)
 		}
-		return code == 0
+		return strings.Contains(said, "have lost their copy of the log")
 	})
 }
 
@@ -91,15 +88,31 @@ func TestARestoreThatWasKilledOrCouldNotSaveCanBeRepeated(t *testing.T) {
 	g.Run(restoreInto(g, "b")...)
 }
 
-func TestARestoreWaitsForStoresThatOnlyOtherServersKnow(t *testing.T) {
+// twoOfFour starts a grid with two stores, and backs it up.
+func twoOfFour(t *testing.T) (g *gridtest.Grid, old, added []string) {
+	g = gridtest.PrepareCentre(t, 3, 4)
+	old, added = named(g, "store")[:2], named(g, "store")[2:]
+	startNodes(t, g, slices.Concat(named(g, "matchmaker"), old)...)
+	g.Run("submit", "--", "true")
+	awaitHealthy(g)
+	g.Run("admin", "backup", "b")
+	return g, old, added
+}
+
+func TestNewStoresCountOnlyOnceTheOldOnesCouldLeadARestoreToThem(t *testing.T) {
 	t.Parallel()
-	c := newChurn(t, 0)
-	g, old, added := c.Grid, slices.Clone(c.listed), slices.Clone(c.spare[:2])
+	g, old, added := twoOfFour(t)
 	for _, name := range old {
 		g.Kill(name)
 	}
 	startNodes(t, g, added...)
-	task := g.Run("submit", "--name", "precious", "--wait", "--", "true")
+	awaitRefusal(t, g, "is gone for good: "+strings.Join(old, ", "))
+	startNodes(t, g, old...)
+	awaitHealthy(g)
+	for _, name := range old {
+		g.Kill(name)
+	}
+	task := g.Run("submit", "--name", "precious", "--", "true")
 	wipe(t, g, named(g, "matchmaker")...)
 	for _, name := range added {
 		g.Kill(name)
@@ -111,78 +124,55 @@ func TestARestoreWaitsForStoresThatOnlyOtherServersKnow(t *testing.T) {
 	checkPrecious(t, g, task)
 }
 
-func TestARestoreWithNoWitnessOfNewerStores(t *testing.T) {
+func TestNewStoresTakeOverFromThoseThatAreDeclaredLost(t *testing.T) {
 	t.Parallel()
-	g := gridtest.PrepareCentre(t, 3, 4)
-	members, old, added := named(g, "matchmaker"), named(g, "store")[:2], named(g, "store")[2:]
-	startNodes(t, g, slices.Concat(members, old)...)
-	g.Eventually("both have joined", func() bool {
-		out, _, _ := g.Try("grid")
-		return strings.Contains(out, old[0]) && strings.Contains(out, old[1])
-	})
-	awaitHealthy(g)
-	g.Run("admin", "backup", "b")
-	for _, name := range old {
-		g.Kill(name)
-	}
+	g, old, added := twoOfFour(t)
+	refuses(t, g, "is answering", "admin", "quorum", "lost", old[0])
+	wipe(t, g, old...)
 	startNodes(t, g, added...)
-	task := g.Run("submit", "--", "true")
-	wipe(t, g, slices.Concat(members, added)...)
-	startNodes(t, g, old...)
-	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "may have gone further with other stores") {
-		t.Fatalf("with a task forgotten it exits %d: %s", code, said)
+	for _, name := range old {
+		awaitRefusal(t, g, "a new store counts only once")
+		g.Run("admin", "quorum", "lost", name)
 	}
-	startNodes(t, g, members...)
-	if g.Run("submit", "--", "true") == task {
-		t.Errorf("two tasks have the number %s", task)
-	}
+	task := g.Run("submit", "--name", "precious", "--", "true")
+	wipe(t, g, named(g, "matchmaker")...)
+	g.Run(restoreInto(g, "b", "--without", strings.Join(old, ","), "--store", g.Process(added[0]).Address)...)
+	startNodes(t, g, named(g, "matchmaker")...)
+	checkPrecious(t, g, task)
 }
 
-func TestARestoreSaysThatTheStoresLackAnAdminsChange(t *testing.T) {
+func TestARestoreRefusesUntilEachStoreWhoseLogItLacksIsDeclaredLost(t *testing.T) {
 	t.Parallel()
-	g := gridtest.Start(t, gridtest.Small())
-	awaitHealthy(g)
-	g.Run("admin", "backup", "b")
-	for _, name := range named(g, "store") {
-		g.Kill(name)
-	}
-	g.Run("admin", "ban", "bob")
-	g.Eventually("a cache knows of it", func() bool { return len(node.SavedDirectory(g.Process(named(g, "cache")[0]).Dir).GetBanned()) > 0 })
+	g := startCentre(t)
+	stores := named(g, "store")
 	wipe(t, g, named(g, "matchmaker")...)
-	startNodes(t, g, named(g, "store")...)
-	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "Repeat any admin's command") {
+	for _, name := range stores[:2] {
+		g.Kill(name)
+		must(0, os.RemoveAll(filepath.Join(g.Process(name).Dir, tail.Folder)))
+	}
+	refuses(t, g, stores[1]+" at ", restoreInto(g, "b", "--backup-only", "--timeout", "0s", "--without", stores[0])...)
+	startNodes(t, g, stores[:2]...)
+	both := strings.Join(stores[:2], ",")
+	refuses(t, g, "--without "+both, restoreInto(g, "b")...)
+	if _, said, code := g.Try(restoreInto(g, "b", "--without", both)...); code != 0 || strings.Contains(said, nothingLost) {
 		t.Errorf("it exits %d: %s", code, said)
 	}
 }
 
-func TestANewLeaderAnswersReadsWithOneStoreUp(t *testing.T) {
+func TestWithOneStoreUpANewLeaderShowsNothingAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	g := gridtest.Start(t, gridtest.Small())
-	awaitHealthy(g)
+	g := startCentre(t)
 	stores := named(g, "store")
+	task := g.Run("submit", "--name", "precious", "--", "true")
 	g.Kill(stores[0])
-	done := g.Run("submit", "--wait", "--", "echo", "kept")
 	g.Kill(stores[1])
+	g.Kill(must(g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))).GetLeader())
 	awaitRefusal(t, g, "until two stores have a copy")
-	for range 2 {
-		leader := must(g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))).GetLeader()
-		g.Eventually("the leader has logged how far it has got", func() bool {
-			return bytes.Contains(must(os.ReadFile(g.LogPath(leader))), []byte("confirming nothing more"))
-		})
-		g.Kill(leader)
-		if list := must(g.Admin.Tasks.ListTasks(t.Context(), new(api.ListTasksRequest))); len(list.GetTasks()) != 1 {
-			t.Errorf("one task was confirmed, and the list is %v", list)
-		}
-		g.Run("get", done, t.TempDir())
-		must(0, os.Truncate(g.LogPath(leader), 0))
-		startNodes(t, g, leader)
-		g.Eventually("it votes again", func() bool {
-			out, _, _ := g.Try("admin", "quorum")
-			return strings.Count(out, "follower") == 2 && !strings.Contains(out, "catching up")
-		})
+	if list, err := g.Admin.WithPatience(0).Tasks.ListTasks(t.Context(), new(api.ListTasksRequest)); err == nil {
+		t.Errorf("it cannot know what was confirmed, and lists %v", list)
 	}
 	startNodes(t, g, stores[1])
-	g.Run("submit", "--wait", "--", "true")
+	checkPrecious(t, g, task)
 }
 
 // A thin link with a long queue stalls so whenever TCP recovers from a loss.
@@ -207,38 +197,17 @@ func TestARestoreBearsALinkThatStalls(t *testing.T) {
 	checkPrecious(t, g, task)
 }
 
-func TestAfterTheStoresHaveRestartedARestoreVouchesOnlyWithWitnesses(t *testing.T) {
+func TestARestoreVouchesAfterAFullStopWithOnlyTheStoresBack(t *testing.T) {
 	t.Parallel()
-	g := gridtest.PrepareBehind(t, gridtest.Small(), func(string) string { return "" })
-	members, stores := named(g, "matchmaker"), named(g, "store")
-	others := slices.Concat(named(g, "origin"), named(g, "cache"), named(g, "relay"))
-	g.Run("admin", "backup", "b", "--dir", g.Process(members[0]).Dir) // which names no other server
-	startAll(t, g)
+	g := gridtest.Start(t, gridtest.Small())
 	awaitHealthy(g)
-	expect := func(when string, whole bool) {
-		wipe(t, g, members...)
-		if _, said, code := g.Try(restoreInto(g, "b", "--store", g.Process(stores[0]).Address)...); code != 0 || strings.Contains(said, nothingLost) != whole {
-			t.Errorf("%s it exits %d: %s", when, code, said)
-		}
+	g.Run("admin", "backup", "b")
+	for _, p := range g.Processes() {
+		g.Kill(p.Name)
 	}
-	restart := func(names ...string) {
-		for _, name := range names {
-			g.Kill(name)
-			startNodes(t, g, name)
-			g.Eventually(name+" listens", func() bool {
-				conn, err := net.Dial("tcp", g.Process(name).Address)
-				return err == nil && conn.Close() == nil
-			})
-		}
+	wipe(t, g, named(g, "matchmaker")...)
+	startNodes(t, g, named(g, "store")...)
+	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, nothingLost) {
+		t.Errorf("it exits %d: %s", code, said)
 	}
-	wipe(t, g, members...)
-	restart(stores...)
-	expect("with the others running on", true)
-	for _, name := range others {
-		g.Kill(name)
-	}
-	restart(others[0])
-	expect("with one that was down too", false)
-	restart(others[1:]...)
-	expect("with all of them back", true)
 }

@@ -4,11 +4,11 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -36,15 +36,13 @@ func TestASoleMatchmakersRightDiskServesAfterAnOldOneHasConfirmedNothing(t *test
 		startNodes(t, g, sole)
 		awaitRefusal(t, g, "confirm nothing")
 	}
-	before := seen()
 	startNodes(t, g, stores[0])
-	g.Eventually("the store has followed the old disk", func() bool { return seen() != before })
-	right()
-	startNodes(t, g, sole)
-	var said string
-	g.Eventually("the right disk has judged that store's word", func() bool { // once the bug is fixed, await the store's report instead
-		said = standings(g)[sole].Detail
-		return strings.Contains(said, "its disk is older")
+	g.Eventually("the store has reported to the old disk", func() bool {
+		grid, _ := g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))
+		return slices.ContainsFunc(grid.GetNodes(), func(n *api.NodeState) bool { return n.GetNode().GetName() == stores[0] && n.GetUp() })
 	})
-	bugtest.Shows(t, strings.Contains(said, "its disk is older"), "4856: the right disk is taken for an old one", said)
+	right()
+	startNodes(t, g, sole, stores[1], stores[2])
+	awaitHealthy(g)
+	g.Run("submit", "--", "true")
 }

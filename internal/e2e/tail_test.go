@@ -294,7 +294,7 @@ func TestAnEarlyDiskThatHearsNobodyConfirmsNothing(t *testing.T) {
 	}
 	putBack()
 	startNodes(t, g, first)
-	awaitRefusal(t, g, "no store has joined")
+	awaitRefusal(t, g, "fewer than two stores have joined")
 	startNodes(t, g, others...)
 	awaitHealthy(g)
 	checkPrecious(t, g, before)

@@ -9,23 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node"
 )
-
-// The stores cannot tell this from a cut, behind which the grid has gone on with new ones.
-func TestARestoreDoesNotVouchOnTheWordOfStoresAlone(t *testing.T) {
-	t.Parallel()
-	g := gridtest.Start(t, gridtest.Small())
-	awaitHealthy(g)
-	g.Run("admin", "backup", "b")
-	wipe(t, g, slices.Concat(named(g, "matchmaker"), named(g, "origin"), named(g, "cache"), named(g, "relay"))...)
-	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "may have gone further with other stores") {
-		t.Errorf("it exits %d: %s", code, said)
-	}
-}
 
 // restoreUnheard goes back to the backup b with every store down, and leaves them so.
 func restoreUnheard(t *testing.T, g *gridtest.Grid) {
@@ -33,7 +19,7 @@ func restoreUnheard(t *testing.T, g *gridtest.Grid) {
 	for _, name := range named(g, "store") {
 		g.Kill(name)
 	}
-	g.Run(restoreInto(g, "b", "--backup-only")...)
+	g.Run(restoreInto(g, "b", "--backup-only", "--without", strings.Join(named(g, "store"), ","))...)
 	startNodes(t, g, named(g, "matchmaker")...)
 }
 
@@ -79,16 +65,6 @@ func TestNamesStayWithTheirAccountsAfterGoingBackToABackup(t *testing.T) {
 	g.Run(login("first", "carol")...)
 }
 
-func TestABanOutlivesTheLossOfEveryDisk(t *testing.T) {
-	t.Parallel()
-	g := startCentre(t)
-	g.Run("admin", "ban", "bob")
-	wipe(t, g, named(g, "store")...)
-	restoreUnheard(t, g)
-	banned := must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))).GetBanned()
-	bugtest.Shows(t, len(banned) == 0, "112: with only the backup left, what came after it is forgotten", banned)
-}
-
 // The stores do not know the new address, so only the leader's own calls reach them.
 func TestARestoredLeaderTakesTheBansOfStoresThatCannotJoinIt(t *testing.T) {
 	t.Parallel()
@@ -100,7 +76,7 @@ func TestARestoredLeaderTakesTheBansOfStoresThatCannotJoinIt(t *testing.T) {
 	}
 	wipe(t, g, named(g, "matchmaker")...)
 	address := must(node.FreeAddresses(1))[0]
-	g.Run("admin", "restore", "b", "--backup-only", "--dir", "restored", "--address", address, "--save", "admin.yaml")
+	g.Run("admin", "restore", "b", "--backup-only", "--without", strings.Join(named(g, "store"), ","), "--dir", "restored", "--address", address, "--save", "admin.yaml")
 	restored := g.Command(t.Context(), "matchmaker", "--dir", "restored", "--listen", address)
 	must(0, restored.Start())
 	t.Cleanup(func() { _ = restored.Wait() }) // which says that it was killed
@@ -144,7 +120,7 @@ func TestGoingBackToABackupDeletesNothingThatWasKeptAndSharesNothingAgain(t *tes
 		for _, name := range silent {
 			g.Kill(name)
 		}
-		g.Run(restoreInto(g, "b", "--backup-only")...)
+		g.Run(restoreInto(g, "b", "--backup-only", "--without", strings.Join(silent, ","))...)
 		startNodes(t, g, slices.Concat(named(g, "matchmaker"), silent)...)
 		expect(0, 0, 0)
 	}

@@ -42,18 +42,15 @@ func (backup source) outruns(heard map[string]*api.TailStanding) bool {
 
 // successor returns the ledger of the group that goes on from a state. floor is an epoch above those that only unheard stores know.
 func (s source) successor(heard map[string]*api.TailStanding, floor uint64) *Ledger {
-	l := &Ledger{Epoch: max(s.at.Epoch+1, floor), Required: s.ledger.GetRequired(), Succession: new(Succession)}
+	l := &Ledger{Epoch: max(s.at.Epoch+1, floor), Required: true, Roster: s.ledger.GetRoster(), Succession: new(Succession)}
 	for _, name := range slices.Sorted(maps.Keys(heard)) {
-		if standing := heard[name]; standing != nil {
-			l.Epoch = max(l.Epoch, standing.Leader.GetEpoch()+1)
-			l.Succession.Stores = append(l.Succession.Stores, name)
-			if standing.Last.Compare(l.Succession.Of) > 0 {
-				l.Succession.Of = standing.Last
-			}
+		standing := heard[name]
+		l.Epoch = max(l.Epoch, standing.Leader.GetEpoch()+1)
+		l.Succession.Stores = append(l.Succession.Stores, name)
+		if standing.Last.Compare(l.Succession.Of) > 0 {
+			l.Succession.Of = standing.Last
 		}
 	}
-	// Halfway through an upgrade, one store may have a log that too few others can keep.
-	l.Required = l.Required || l.Succession.Of != nil && len(l.Succession.Stores) >= min(2, len(heard))
 	return l
 }
 
@@ -74,30 +71,15 @@ func (s *Succession) overtaken(name string, store *api.TailStanding, askedMs int
 		return store.Last.Compare(s.Of) > 0 || i < len(s.LedMs) && store.LedMs > s.LedMs[i]
 	case s.GetMadeMs() == 0:
 		return false
-	case store.NowMs == 0: // one of release 0.7 cannot say
-		return store.Last != nil
 	}
 	// Each span is by one clock. If that has jumped, the worst is that the restore must be made again with the store in reach.
 	unled := store.NowMs - store.LedMs
 	return store.LedMs != 0 && unled >= 0 && unled < askedMs-s.MadeMs
 }
 
-// allRestarted reports whether every store has been down since it last heard a leader, who may have gone on with new ones meanwhile.
-func allRestarted(heard map[string]*api.TailStanding) bool {
-	for _, s := range heard {
-		if !s.GetRestarted() {
-			return false
-		}
-	}
-	return len(heard) > 0
+// forgetful names the stores that may have had more than they have: their log is damaged, or their disk is empty.
+func forgetful(heard map[string]*api.TailStanding) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(heard)), func(name string) bool { return !forgot(heard[name]) })
 }
 
-// forgetful counts the stores that may have had more than they have: their log is damaged, or their disk is empty.
-func forgetful(heard map[string]*api.TailStanding) (n int) {
-	for _, s := range heard {
-		if s != nil && (s.Damaged || s.Leader == nil) {
-			n++
-		}
-	}
-	return n
-}
+func forgot(s *api.TailStanding) bool { return s.GetDamaged() || s.GetLeader() == nil }

@@ -1,12 +1,10 @@
 package logtail
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -29,8 +27,6 @@ const (
 	keeperLag = 100 * time.Millisecond
 	// heartbeat finds out that an idle store has dropped its copy, or been claimed by others.
 	heartbeat = time.Second
-	// piece is how much of a state is sealed at a time.
-	piece = 256 << 10
 )
 
 func tailClient(transport http.RoundTripper, address string, token func() string) api.TailClient {
@@ -89,8 +85,6 @@ func (f *feeder) run(ctx context.Context) {
 		err := f.follow(ctx)
 		if ctx.Err() != nil {
 			return
-		} else if connect.CodeOf(err) == connect.CodeUnimplemented {
-			err = errOldStore
 		}
 		f.update(f.office, func() { f.office.lost(f.name, err) })
 		if time.Since(began) > heartbeat {
@@ -143,7 +137,9 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 			if err != nil {
 				return err
 			}
-			stuck.Heard()
+			if stuck.Heard(); ack.Held > 0 {
+				f.Log.Keep(f.name, ack.Held)
+			}
 			pace.acked.Store(ack.Appends)
 			wantsState.Store(ack.WantsState)
 			f.acked(f.office, f.name, ack)
@@ -186,10 +182,10 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 	for wasKeeper := false; ; {
 		grown := f.Log.Grown()
 		f.mu.Lock()
-		keeps, inOffice, paused, kept := f.office.keeps(f.name), f.office.inOffice(), f.office.paused, cmp.Or(f.office.lastTold(), f.office.floor)
+		keeps, inOffice := f.office.keeps(f.name), f.office.inOffice()
 		f.mu.Unlock()
-		// Acknowledgements from before the last state may still ask for one. In a pause, a successor may need the old one.
-		if keeps && !f.sending && (after == nil || wantsState.Load() && !paused && time.Since(rebasedAt) > heartbeat) {
+		// Acknowledgements from before the last state may still ask for one.
+		if keeps && !f.sending && (after == nil || wantsState.Load() && time.Since(rebasedAt) > heartbeat) {
 			f.sending = true
 			f.wanted <- struct{}{}
 		}
@@ -200,7 +196,6 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 		} else if err != nil {
 			return err
 		}
-		m.Kept = f.office.committed(kept)
 		wait := heartbeat
 		if !inOffice { // a committed point would set the store against any other history
 			m.Committed = nil
@@ -244,15 +239,16 @@ func alreadyGrown() <-chan struct{} {
 	return c
 }
 
-// next makes a message with the entries that follow after, if the store is to have any.
+// next makes a message with the entries that follow after, if the store is to have any. Only committed ones are sent,
+// so that a matchmaker which lacks what a store has must have an old disk, or be in a minority.
 func (f *feeder) next(keeps bool, after *api.TailPoint) (*api.TailAppend, error) {
-	self, small := f.office.self, f.Log.Small() // first, so that the entry by which the group has grown is among the committed
+	self := f.office.self
 	committed, err := f.Log.Committed(self.Term)
 	m := &api.TailAppend{Leader: self, Committed: f.office.committed(committed)}
 	if err != nil || !keeps || after == nil {
 		return m, err
 	}
-	entries, err := f.Log.After(self.Term, after.Index, limit(small, committed))
+	entries, err := f.Log.After(self.Term, after.Index, committed)
 	if err != nil {
 		return nil, err
 	}
@@ -265,49 +261,4 @@ func (f *feeder) next(keeps bool, after *api.TailPoint) (*api.TailAppend, error)
 		m.Entries = append(m.Entries, &api.TailEntry{Term: e.GetTerm(), Sealed: f.sealer.seal(plain, self.At(e.GetTerm(), e.GetIndex()), 0)})
 	}
 	return m, nil
-}
-
-// sendState returns the entry that the state reflects.
-func (f *feeder) sendState(ctx context.Context) (base *api.TailPoint, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := f.rebases.Rebase(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var out *bufio.Writer
-	err = f.Log.ExportTo(func(term, index uint64) (io.Writer, error) {
-		if _, err := f.Log.Committed(f.office.self.Term); err != nil { // or the state may be a later leader's
-			return nil, err
-		}
-		base = f.office.self.At(term, index)
-		out = bufio.NewWriterSize(&stateWriter{stream: stream, sealer: f.sealer, base: base}, piece)
-		return out, stream.Send(&api.TailPart{Standing: &api.TailStanding{Leader: f.office.self, Committed: f.office.committed(index), Base: base}})
-	})
-	if err == nil {
-		err = out.Flush()
-	}
-	if err == nil {
-		err = stream.Send(&api.TailPart{End: true})
-	}
-	if err != nil && !errors.Is(err, io.EOF) { // which means that the answer says why
-		return nil, err
-	}
-	_, refusal := stream.CloseAndReceive()
-	return base, errors.Join(refusal, err)
-}
-
-type stateWriter struct {
-	stream *connect.ClientStreamForClientSimple[api.TailPart, api.TailAck]
-	sealer sealer
-	base   *api.TailPoint
-	pieces int
-}
-
-func (w *stateWriter) Write(p []byte) (written int, err error) {
-	for ; written < len(p) && err == nil; written = min(len(p), written+piece) {
-		w.pieces++
-		err = w.stream.Send(&api.TailPart{State: w.sealer.seal(p[written:min(len(p), written+piece)], w.base, w.pieces)})
-	}
-	return written, err
 }

@@ -1,10 +1,3 @@
-// Package logtail has the stores keep the matchmakers' log, so that a restore forgets nothing that anybody was told.
-//
-// The leader sends each entry to three stores as it sends it to the members, and from time to time its state, which bounds
-// what they keep. An answer leaves only once two stores have every entry that it can reflect. A restore then takes the
-// furthest log that any store has, as an election would, and its group claims the stores before it says a word.
-//
-// The decisions are in office.go and choose.go, with no clock or socket. Package tail is the stores' end.
 package logtail
 
 import (
@@ -59,10 +52,12 @@ func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
 }
 
 func (l *Ledger) after(c *Command) *Ledger {
-	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession(), Anywhere: l.GetAnywhere(), WaivedBy: l.GetWaivedBy()}
+	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession(), Anywhere: l.GetAnywhere(), WaivedBy: l.GetWaivedBy(), Roster: l.GetRoster()}
 	switch kind := c.Kind.(type) {
 	case *Command_Begin:
 		next.Reigns = append(slices.Clone(next.Reigns[max(len(next.Reigns)+1-reignsKept, 0):]), kind.Begin)
+	case *Command_Roster:
+		next.Roster, next.Required = kind.Roster, true
 	case *Command_Pause:
 		if last := len(next.Reigns) - 1; last >= 0 && next.Reigns[last].Term == kind.Pause.GetTerm() {
 			reign := proto.CloneOf(next.Reigns[last])
@@ -89,7 +84,7 @@ func (c *Command) logged() replica.Command {
 }
 
 // Founding returns the command with which a new grid keeps a tail from the start.
-func Founding() replica.Command { return (&Ledger{Required: true}).Founding() }
+func Founding() replica.Command { return (&Ledger{Required: true, Roster: new(Roster)}).Founding() }
 
 // Founding returns the command that makes l the ledger of a new group.
 func (l *Ledger) Founding() replica.Command { return (&Command{Kind: &Command_Found{l}}).logged() }

@@ -26,12 +26,13 @@ const (
 
 type Ledger struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                        // of this group: above that of every earlier one that the stores knew at its restore
-	Required      bool                   `protobuf:"varint,2,opt,name=required,proto3" json:"required,omitempty"`                  // nothing is told until the stores have it
-	Reigns        []*Reign               `protobuf:"bytes,3,rep,name=reigns,proto3" json:"reigns,omitempty"`                       // the latest, in order
-	Succession    *Succession            `protobuf:"bytes,4,opt,name=succession,proto3" json:"succession,omitempty"`               // from a restore until its stores have been claimed
-	Anywhere      bool                   `protobuf:"varint,5,opt,name=anywhere,proto3" json:"anywhere,omitempty"`                  // a small group may come to count two stores of one zone
-	WaivedBy      uint64                 `protobuf:"fixed64,6,opt,name=waived_by,json=waivedBy,proto3" json:"waived_by,omitempty"` // the run of the last leader that has come to do so, since anywhere was set
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`          // of this group: above that of every earlier one that the stores knew at its restore
+	Required      bool                   `protobuf:"varint,2,opt,name=required,proto3" json:"required,omitempty"`    // nothing was told until the stores had it. Unset only in what release 0.6 or earlier began
+	Reigns        []*Reign               `protobuf:"bytes,3,rep,name=reigns,proto3" json:"reigns,omitempty"`         // the latest, in order
+	Succession    *Succession            `protobuf:"bytes,4,opt,name=succession,proto3" json:"succession,omitempty"` // from a restore until its stores have been claimed
+	Anywhere      bool                   `protobuf:"varint,5,opt,name=anywhere,proto3" json:"anywhere,omitempty"`    // only release 0.8 acts on this and on waived_by
+	WaivedBy      uint64                 `protobuf:"fixed64,6,opt,name=waived_by,json=waivedBy,proto3" json:"waived_by,omitempty"`
+	Roster        *Roster                `protobuf:"bytes,7,opt,name=roster,proto3" json:"roster,omitempty"` // unset in an upgraded grid until every matchmaker knows of it, and then every store counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,21 +109,125 @@ func (x *Ledger) GetWaivedBy() uint64 {
 	return 0
 }
 
+func (x *Ledger) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+// The Roster lists the stores whose copies can confirm an entry.
+type Roster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seats         []*Seat                `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"` // in name order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Roster) GetSeats() []*Seat {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+type Seat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seat) Reset() {
+	*x = Seat{}
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seat) ProtoMessage() {}
+
+func (x *Seat) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seat.ProtoReflect.Descriptor instead.
+func (*Seat) Descriptor() ([]byte, []int) {
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Seat) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Seat) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // A Reign is one term of one process as leader.
 type Reign struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`                             // of the first entry after the term of the reign before
-	PausedAt      uint64                 `protobuf:"varint,4,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"`       // if set, two stores have had the log up to here, and nothing later has been told
-	KnowsZones    bool                   `protobuf:"varint,5,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"` // unlike release 0.7, it tells nothing in a small group that only one zone's stores have
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`                       // of the first entry after the term of the reign before
+	PausedAt      uint64                 `protobuf:"varint,4,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"` // only release 0.8 acts on this and on knows_zones
+	KnowsZones    bool                   `protobuf:"varint,5,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reign) Reset() {
 	*x = Reign{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +239,7 @@ func (x *Reign) String() string {
 func (*Reign) ProtoMessage() {}
 
 func (x *Reign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +252,7 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reign.ProtoReflect.Descriptor instead.
 func (*Reign) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reign) GetTerm() uint64 {
@@ -201,7 +306,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +318,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +331,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Succession) GetOf() *api.TailPoint {
@@ -276,9 +381,10 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Begin
-	//	*Command_Require
 	//	*Command_Succeeded
 	//	*Command_Found
+	//	*Command_Roster
+	//	*Command_Require
 	//	*Command_Pause
 	//	*Command_Anywhere
 	//	*Command_WaivedBy
@@ -289,7 +395,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +407,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +420,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -333,15 +439,6 @@ func (x *Command) GetBegin() *Reign {
 	return nil
 }
 
-func (x *Command) GetRequire() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_Require); ok {
-			return x.Require
-		}
-	}
-	return false
-}
-
 func (x *Command) GetSucceeded() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Succeeded); ok {
@@ -358,6 +455,24 @@ func (x *Command) GetFound() *Ledger {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRoster() *Roster {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Roster); ok {
+			return x.Roster
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRequire() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Require); ok {
+			return x.Require
+		}
+	}
+	return false
 }
 
 func (x *Command) GetPause() *Reign {
@@ -395,10 +510,6 @@ type Command_Begin struct {
 	Begin *Reign `protobuf:"bytes,1,opt,name=begin,proto3,oneof"`
 }
 
-type Command_Require struct {
-	Require bool `protobuf:"varint,2,opt,name=require,proto3,oneof"`
-}
-
 type Command_Succeeded struct {
 	Succeeded bool `protobuf:"varint,3,opt,name=succeeded,proto3,oneof"` // all the stores of the succession have been claimed
 }
@@ -407,25 +518,36 @@ type Command_Found struct {
 	Found *Ledger `protobuf:"bytes,4,opt,name=found,proto3,oneof"` // the first command of a group
 }
 
+type Command_Roster struct {
+	Roster *Roster `protobuf:"bytes,8,opt,name=roster,proto3,oneof"` // release 0.8 lacks it
+}
+
+type Command_Require struct {
+	// Only earlier releases log these.
+	Require bool `protobuf:"varint,2,opt,name=require,proto3,oneof"`
+}
+
 type Command_Pause struct {
-	Pause *Reign `protobuf:"bytes,5,opt,name=pause,proto3,oneof"` // sets paused_at of the last reign, if that has this term. Release 0.7 lacks it
+	Pause *Reign `protobuf:"bytes,5,opt,name=pause,proto3,oneof"`
 }
 
 type Command_Anywhere struct {
-	Anywhere bool `protobuf:"varint,6,opt,name=anywhere,proto3,oneof"` // sets that of the ledger. Release 0.7 lacks it
+	Anywhere bool `protobuf:"varint,6,opt,name=anywhere,proto3,oneof"`
 }
 
 type Command_WaivedBy struct {
-	WaivedBy uint64 `protobuf:"fixed64,7,opt,name=waived_by,json=waivedBy,proto3,oneof"` // likewise
+	WaivedBy uint64 `protobuf:"fixed64,7,opt,name=waived_by,json=waivedBy,proto3,oneof"`
 }
 
 func (*Command_Begin) isCommand_Kind() {}
 
-func (*Command_Require) isCommand_Kind() {}
-
 func (*Command_Succeeded) isCommand_Kind() {}
 
 func (*Command_Found) isCommand_Kind() {}
+
+func (*Command_Roster) isCommand_Kind() {}
+
+func (*Command_Require) isCommand_Kind() {}
 
 func (*Command_Pause) isCommand_Kind() {}
 
@@ -437,7 +559,7 @@ var File_internal_control_logtail_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/control/logtail/ledger.proto\x12\x0ftess.logtail.v1\x1a\x0eapi/tail.proto\"\xe0\x01\n" +
+	"%internal/control/logtail/ledger.proto\x12\x0ftess.logtail.v1\x1a\x0eapi/tail.proto\"\x91\x02\n" +
 	"\x06Ledger\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brequired\x18\x02 \x01(\bR\brequired\x12.\n" +
@@ -446,7 +568,13 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"succession\x18\x04 \x01(\v2\x1b.tess.logtail.v1.SuccessionR\n" +
 	"succession\x12\x1a\n" +
 	"\banywhere\x18\x05 \x01(\bR\banywhere\x12\x1b\n" +
-	"\twaived_by\x18\x06 \x01(\x06R\bwaivedBy\"\x81\x01\n" +
+	"\twaived_by\x18\x06 \x01(\x06R\bwaivedBy\x12/\n" +
+	"\x06roster\x18\a \x01(\v2\x17.tess.logtail.v1.RosterR\x06roster\"5\n" +
+	"\x06Roster\x12+\n" +
+	"\x05seats\x18\x01 \x03(\v2\x15.tess.logtail.v1.SeatR\x05seats\"4\n" +
+	"\x04Seat\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x81\x01\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
@@ -461,12 +589,13 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\vmatchmakers\x18\x03 \x03(\tR\vmatchmakers\x12\x14\n" +
 	"\x05drill\x18\x04 \x01(\bR\x05drill\x12\x17\n" +
 	"\amade_ms\x18\x05 \x01(\x03R\x06madeMs\x12\x15\n" +
-	"\x06led_ms\x18\x06 \x03(\x03R\x05ledMs\"\x9b\x02\n" +
+	"\x06led_ms\x18\x06 \x03(\x03R\x05ledMs\"\xce\x02\n" +
 	"\aCommand\x12.\n" +
-	"\x05begin\x18\x01 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05begin\x12\x1a\n" +
-	"\arequire\x18\x02 \x01(\bH\x00R\arequire\x12\x1e\n" +
+	"\x05begin\x18\x01 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05begin\x12\x1e\n" +
 	"\tsucceeded\x18\x03 \x01(\bH\x00R\tsucceeded\x12/\n" +
-	"\x05found\x18\x04 \x01(\v2\x17.tess.logtail.v1.LedgerH\x00R\x05found\x12.\n" +
+	"\x05found\x18\x04 \x01(\v2\x17.tess.logtail.v1.LedgerH\x00R\x05found\x121\n" +
+	"\x06roster\x18\b \x01(\v2\x17.tess.logtail.v1.RosterH\x00R\x06roster\x12\x1a\n" +
+	"\arequire\x18\x02 \x01(\bH\x00R\arequire\x12.\n" +
 	"\x05pause\x18\x05 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05pause\x12\x1c\n" +
 	"\banywhere\x18\x06 \x01(\bH\x00R\banywhere\x12\x1d\n" +
 	"\twaived_by\x18\a \x01(\x06H\x00R\bwaivedByB\x06\n" +
@@ -484,26 +613,31 @@ func file_internal_control_logtail_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_control_logtail_ledger_proto_rawDescData
 }
 
-var file_internal_control_logtail_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_control_logtail_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_control_logtail_ledger_proto_goTypes = []any{
 	(*Ledger)(nil),        // 0: tess.logtail.v1.Ledger
-	(*Reign)(nil),         // 1: tess.logtail.v1.Reign
-	(*Succession)(nil),    // 2: tess.logtail.v1.Succession
-	(*Command)(nil),       // 3: tess.logtail.v1.Command
-	(*api.TailPoint)(nil), // 4: tess.v1.TailPoint
+	(*Roster)(nil),        // 1: tess.logtail.v1.Roster
+	(*Seat)(nil),          // 2: tess.logtail.v1.Seat
+	(*Reign)(nil),         // 3: tess.logtail.v1.Reign
+	(*Succession)(nil),    // 4: tess.logtail.v1.Succession
+	(*Command)(nil),       // 5: tess.logtail.v1.Command
+	(*api.TailPoint)(nil), // 6: tess.v1.TailPoint
 }
 var file_internal_control_logtail_ledger_proto_depIdxs = []int32{
-	1, // 0: tess.logtail.v1.Ledger.reigns:type_name -> tess.logtail.v1.Reign
-	2, // 1: tess.logtail.v1.Ledger.succession:type_name -> tess.logtail.v1.Succession
-	4, // 2: tess.logtail.v1.Succession.of:type_name -> tess.v1.TailPoint
-	1, // 3: tess.logtail.v1.Command.begin:type_name -> tess.logtail.v1.Reign
-	0, // 4: tess.logtail.v1.Command.found:type_name -> tess.logtail.v1.Ledger
-	1, // 5: tess.logtail.v1.Command.pause:type_name -> tess.logtail.v1.Reign
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: tess.logtail.v1.Ledger.reigns:type_name -> tess.logtail.v1.Reign
+	4, // 1: tess.logtail.v1.Ledger.succession:type_name -> tess.logtail.v1.Succession
+	1, // 2: tess.logtail.v1.Ledger.roster:type_name -> tess.logtail.v1.Roster
+	2, // 3: tess.logtail.v1.Roster.seats:type_name -> tess.logtail.v1.Seat
+	6, // 4: tess.logtail.v1.Succession.of:type_name -> tess.v1.TailPoint
+	3, // 5: tess.logtail.v1.Command.begin:type_name -> tess.logtail.v1.Reign
+	0, // 6: tess.logtail.v1.Command.found:type_name -> tess.logtail.v1.Ledger
+	1, // 7: tess.logtail.v1.Command.roster:type_name -> tess.logtail.v1.Roster
+	3, // 8: tess.logtail.v1.Command.pause:type_name -> tess.logtail.v1.Reign
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_logtail_ledger_proto_init() }
@@ -511,11 +645,12 @@ func file_internal_control_logtail_ledger_proto_init() {
 	if File_internal_control_logtail_ledger_proto != nil {
 		return
 	}
-	file_internal_control_logtail_ledger_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_control_logtail_ledger_proto_msgTypes[5].OneofWrappers = []any{
 		(*Command_Begin)(nil),
-		(*Command_Require)(nil),
 		(*Command_Succeeded)(nil),
 		(*Command_Found)(nil),
+		(*Command_Roster)(nil),
+		(*Command_Require)(nil),
 		(*Command_Pause)(nil),
 		(*Command_Anywhere)(nil),
 		(*Command_WaivedBy)(nil),
@@ -526,7 +661,7 @@ func file_internal_control_logtail_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_logtail_ledger_proto_rawDesc), len(file_internal_control_logtail_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/placement"
 )
 
 // keepers is how many stores are sent the entries. Any two will do, so one that is slow costs nothing.
@@ -22,41 +20,31 @@ var (
 	errRestored     = errors.New("it follows matchmakers that were restored since. Stop these, and start them with empty folders")
 	errOtherLeader  = errors.New("other matchmakers have claimed it")
 	errOvertaken    = errors.New("the grid has gone on since this restore. Stop all matchmakers, and restore again")
-	errOldStore     = errors.New("it runs a release before 0.7")
 	errUntried      = errors.New("it has not answered yet")
 )
 
 // ErrNoStores is why a new grid cannot keep its log yet.
-var ErrNoStores = errors.New("no store has joined, and the matchmakers confirm nothing until one has a copy")
+var ErrNoStores = errors.New("fewer than two stores have joined, and the matchmakers confirm nothing until two stores have a copy")
 
 // An office is what one leader knows of the stores, and decides from that. It is not safe for concurrent use.
 type office struct {
 	self   *api.TailPoint
 	ledger *Ledger
-	// doubted says that the group is so small that all its disks may be old. Only the stores can tell.
-	doubted bool
-	// spreads says that the group may be doubted at its next start. What it tells must then be in two zones.
-	spreads bool
-	// waived is an index from after the ledger came to say anywhere, or 0. Zones count until two of them have that.
-	waived     uint64
-	fragileFor int  // calls of waive
-	bequeathed bool // a companion had no more need of zones
-	companions companions
-	stores     map[string]*store
-	// heardTerm is that of the last leader of this history whom some store has known in office.
-	heardTerm uint64
-
-	refused  bool   // some store has had the log of another group, and kept it
-	held     uint64 // as far as may be told
-	paused   bool   // the log says, or may come to say, that no more is told
-	asked    uint64 // paused_at in the last command of pause
-	floor    uint64 // an index that two stores have had under an earlier leader, who may have told more
-	inherits bool   // two stores have had every entry of the reign before
+	stores map[string]*store
+	// small says that the group has one or two voters now, and doubted that it had when this leader's process started.
+	// All its disks may then be old, and only the stores can tell.
+	small, doubted bool
+	began          uint64 // an entry of this leader's term
+	held           uint64 // how far the log is confirmed
 }
 
 type store struct {
-	node     *api.Node
-	zone     string // shared by stores that fall silent together
+	node         *api.Node
+	zone         string // stores of one zone count as one copy
+	namedAt      uint64 // the log up to here names it, at this address
+	hasLog       bool   // its folder had a copy when it was looked at
+	declaredLost bool   // and it is still on the roster
+
 	trouble  error  // why it is not claimed
 	approved bool   // it has had nothing against this leader
 	fenced   bool   // it has been claimed at some time
@@ -71,66 +59,39 @@ type store struct {
 }
 
 func newOffice(self *api.TailPoint, ledger *Ledger, doubted bool) *office {
-	return &office{self: self, ledger: ledger, doubted: doubted, spreads: doubted, stores: map[string]*store{}}
+	return &office{self: self, ledger: ledger, doubted: doubted, small: doubted, stores: map[string]*store{}}
 }
 
-// list takes the stores of the directory.
-func (o *office) list(nodes []*api.Node) {
+// list takes the stores of a directory, which the log has by an index. What was known of one holds only while it keeps its address.
+func (o *office) list(nodes []*api.Node, index uint64) {
 	old := o.stores
 	o.stores = map[string]*store{}
 	for _, n := range nodes {
-		o.stores[n.Name] = cmp.Or(old[n.Name], &store{trouble: errUntried})
-		o.stores[n.Name].node = n
-	}
-	for name, zone := range zones(nodes) {
-		o.stores[name].zone = zone
-	}
-	o.choose()
-}
-
-// zones puts each store with its region, or at the centre with its site. Beside two central stores, all regions are one zone.
-// Two must be left when one is lost, so the stores of a centre with one site stand alone, as do all if the zones would be too few.
-func zones(nodes []*api.Node) map[string]string {
-	central := slices.DeleteFunc(slices.Clone(nodes), func(n *api.Node) bool { return n.Region != placement.Centre })
-	centralSites := placement.Apart(central)
-	zones, alone, distinct := map[string]string{}, map[string]string{}, map[string]bool{}
-	for _, n := range nodes {
-		alone[n.Name] = "store " + n.Name
-		switch {
-		case n.Region != placement.Centre && len(central) > 1:
-			zones[n.Name] = "regions"
-		case n.Region != placement.Centre:
-			zones[n.Name] = "region " + n.Region
-		case centralSites && n.Site != "":
-			zones[n.Name] = "site " + n.Site
-		default:
-			zones[n.Name] = alone[n.Name]
+		s := old[n.Name]
+		if s == nil || s.node.Address != n.Address {
+			s = &store{trouble: errUntried, namedAt: index}
 		}
-		distinct[zones[n.Name]] = true
+		s.node, o.stores[n.Name] = n, s
 	}
-	if len(distinct) < keepers {
-		return alone
-	}
-	return zones
+	o.take(o.ledger)
 }
 
-// together reports whether two stores count as one copy of the log.
-func (o *office) together(a, b *store) bool {
-	return a == b || o.spreads && !o.waives() && a.zone == b.zone
-}
-
-// suffice reports whether the stores that pass a test could have an entry that is told. With one alone, its disk might be the one that is old at a restore.
-func (o *office) suffice(passes func(*store) bool) bool {
+// twoZones reports whether the stores that pass a test are in more than one zone.
+func (o *office) twoZones(passes func(*store) bool) bool {
 	var first *store
 	for _, s := range o.stores {
-		if !passes(s) {
-			continue
-		}
-		if first = cmp.Or(first, s); !o.together(first, s) || len(o.stores) == 1 {
-			return true
+		if passes(s) {
+			if first = cmp.Or(first, s); first.zone != s.zone {
+				return true
+			}
 		}
 	}
-	return len(o.stores) == 0
+	return false
+}
+
+// suffice reports whether the stores that pass a test can confirm an entry.
+func (o *office) suffice(passes func(*store) bool) bool {
+	return o.twoZones(func(s *store) bool { return passes(s) && o.counts(s) })
 }
 
 // store returns a stand-in for one that has been removed.
@@ -157,17 +118,9 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 	case s.Leader.Compare(o.self) > 0, s.Leader.Compare(o.self) == 0 && s.Leader.Run != o.self.Run:
 		return errOtherLeader
 	}
-	o.store(name).approved = true
+	o.store(name).approved, o.store(name).hasLog = true, s.Base != nil
 	if s.Damaged {
 		o.store(name).owed = committed
-	}
-	o.noteKept(s.Kept)
-	if s.Kept.CompareGroup(o.self) == 0 && !o.ledger.lacks(s.Kept, o.self.At(o.self.Term, committed)) {
-		o.floor = max(o.floor, s.Kept.GetIndex())
-	}
-	if s.Committed.CompareGroup(o.self) == 0 {
-		o.heardTerm = max(o.heardTerm, s.Committed.GetTerm())
-		o.doubted = o.doubted && !o.companions[s.Committed.GetRun()] // a store is told of a committed point only by a leader in office
 	}
 	return nil
 }
@@ -185,25 +138,21 @@ func (o *office) mayClaim() bool {
 
 // consent reports whether a restored group could serve with the stores that pass a test. The restore may have heard none of them.
 func (o *office) consent(passes func(*store) bool) bool {
-	consents := func(s *store) bool { return passes(s) || !mayKeep(s) }
-	return o.suffice(consents) && !o.inDoubt(consents)
+	return o.count(passes) >= min(2, len(o.stores)) && !o.inDoubt(passes)
 }
 
-// inDoubt reports whether the stores that fail a test could include both that have an entry which an old disk lacks.
-func (o *office) inDoubt(passes func(*store) bool) bool {
-	fails := func(s *store) bool { return !passes(s) }
-	return o.doubted && (o.suffice(fails) || o.count(fails) > 1 && o.followsZoneless())
-}
+// inDoubt reports whether this leader may lack an entry that only the stores which fail a test know of.
+func (o *office) inDoubt(passes func(*store) bool) bool { return o.doubted && o.couldHide(passes) }
 
-// followsZoneless reports whether a leader that counted any two stores may have told more than those that have been heard know of.
-func (o *office) followsZoneless() bool {
-	return o.ledger.GetAnywhere() || slices.ContainsFunc(o.ledger.GetReigns(), func(r *Reign) bool { return !r.KnowsZones && r.Term >= o.heardTerm })
+// couldHide reports whether the stores that fail a test could have confirmed an entry. Those that are not on this leader's roster may be on a later one.
+func (o *office) couldHide(passes func(*store) bool) bool {
+	return o.twoZones(func(s *store) bool { return !passes(s) }) || len(o.stores) > 0 && o.count(passes) == 0
 }
 
 // claimed notes that a store now takes no earlier leader's entries.
 func (o *office) claimed(name string, resumes bool) {
 	s := o.store(name)
-	s.trouble, s.fenced, s.resumes, s.lagging = nil, true, resumes, false
+	s.trouble, s.fenced, s.resumes, s.lagging, s.held = nil, true, resumes, false, 0
 	o.choose()
 }
 
@@ -221,7 +170,7 @@ func (o *office) inOffice() bool {
 // lost notes that a store's claim has failed or ended.
 func (o *office) lost(name string, why error) {
 	s := o.store(name)
-	s.trouble, s.held, o.refused = why, 0, o.refused || errors.Is(why, errRestored) || errors.Is(why, errOvertaken)
+	s.trouble, s.held = why, 0
 	s.approved, s.broke = s.approved && !objects(why), true
 	o.choose()
 }
@@ -234,7 +183,7 @@ func objects(why error) bool {
 func (o *office) choose() {
 	var left []*store
 	for _, s := range o.stores {
-		if s.trouble == nil {
+		if s.trouble == nil && o.counts(s) {
 			left = append(left, s)
 		} else {
 			s.chosen = false
@@ -243,7 +192,7 @@ func (o *office) choose() {
 	sites := map[string]bool{}
 	var first *store
 	rank := func(s *store, n int) (rank int) {
-		for _, worse := range []bool{n == 1 && o.together(first, s), s.short, s.node.Draining, sites[s.node.Site], s.node.Region != "", s.lagging, s.held == 0 && !s.resumes, !s.chosen} {
+		for _, worse := range []bool{n == 1 && first.zone == s.zone, s.short, s.node.Draining, sites[s.node.Site], s.node.Region != "", s.lagging, s.held == 0 && !s.resumes, !s.chosen} {
 			if rank *= 2; worse {
 				rank++
 			}
@@ -260,7 +209,7 @@ func (o *office) choose() {
 // keeps reports whether a store is to be sent entries. One that is no longer chosen goes on until its successor has begun.
 func (o *office) keeps(name string) bool {
 	s := o.store(name)
-	return o.inOffice() && (s.chosen || s.owed > 0 && !s.short || s.held > 0 && o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0)
+	return s.node != nil && o.counts(s) && o.inOffice() && (s.chosen || s.owed > 0 && !s.short || s.held > 0 && o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0)
 }
 
 // resume returns the entry after which a store is to be sent the log, or nil if it needs the state. holds asks the leader's log.
@@ -278,15 +227,6 @@ func (o *office) committed(index uint64) *api.TailPoint {
 	p := o.self.At(o.self.Term, index)
 	p.Run = o.self.Run
 	return p
-}
-
-// limit returns the last entry that may be sent. A small group's disks may all be put back, so its entries go out as committed ones:
-// its next leader would otherwise take a told entry that it lacks for one that nobody needs, and overwrite it.
-func limit(small bool, committed uint64) uint64 {
-	if small {
-		return committed
-	}
-	return math.MaxUint64
 }
 
 // acked notes how far a store has this leader's log.
@@ -315,7 +255,7 @@ func (o *office) replaced() bool {
 
 // advance returns how far the log may be told.
 func (o *office) advance() uint64 {
-	if o.replaced() || o.paused {
+	if o.replaced() {
 		return o.held
 	}
 	for _, s := range o.stores {
@@ -326,42 +266,46 @@ func (o *office) advance() uint64 {
 	return o.held
 }
 
-// required reports whether answers wait for the stores. A group that release 0.6 has restored does not know that the grid
-// keeps a log, until a store holds one against it.
-func (o *office) required() bool { return o.ledger.GetRequired() || o.refused }
-
 // keeping reports whether as many stores keep the log as should.
 func (o *office) keeping() bool {
 	return o.suffice(func(s *store) bool { return s.held > 0 })
-}
-
-// mayRequire reports whether an upgraded grid can begin to wait for the stores, and still bear the loss of one as it did before.
-func (o *office) mayRequire() bool {
-	mayBeOld := func(s *store) bool { return !mayKeep(s) || errors.Is(s.trouble, errUntried) }
-	return o.keeping() && (o.count(mayBeOld) == 0 || o.count(func(s *store) bool { return s.held > 0 }) >= keepers)
 }
 
 // stalled says why waiting for the stores is of no use at present, if so.
 func (o *office) stalled() error {
 	hopeful := func(s *store) bool { return s.trouble == nil || errors.Is(s.trouble, errUntried) }
 	switch {
-	case len(o.stores) == 0:
+	case len(o.stores) < 2:
 		return ErrNoStores
-	case o.replaced() && !o.ledger.GetRequired():
-		return errors.New("these matchmakers confirm nothing, since the stores keep the log of others. If release 0.6 restored these, stop them, and restore again with this release")
 	case o.replaced():
 		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
 	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
 		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them. Start it, or if it is lost, restore again with --without: %s", o.troubles(failed))
-	case !o.suffice(hopeful) && o.count(hopeful) > 1:
-		return fmt.Errorf("fewer than three matchmakers confirm nothing until stores in two regions or central sites have a copy. Start the stores, or add one elsewhere: %s", o.troubles(failed))
+	case o.count(hopeful) < 2:
+		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, or make room on them: %s", o.troubles(failed))
+	case o.count(o.seated) == o.count(func(s *store) bool { return o.counts(s) && hopeful(s) }) && o.count(o.seated) < 2: // the others are about to be enrolled
+	case !o.suffice(hopeful) && o.count(func(s *store) bool { return hopeful(s) && !o.counts(s) }) > 0:
+		return o.awaitsTheOld()
 	case !o.suffice(hopeful):
-		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, make room on them, or add new ones: %s", o.troubles(failed))
-	case o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
-		return fmt.Errorf("after a start, fewer than three matchmakers confirm nothing while the silent stores could know more than they. Start those, with empty folders if their disks are gone for good, or remove them, or add matchmakers: %s",
+		return fmt.Errorf("the matchmakers confirm nothing until stores at two sites have a copy, one of them central if there are fewer than three matchmakers. Start the stores: %s", o.troubles(failed))
+	}
+	if o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }) {
+		return fmt.Errorf("after this start, the matchmakers confirm nothing while the silent stores could know more than they. Start those, with empty folders if their disks are gone for good, or remove them: %s",
 			o.troublesOf(func(s *store) bool { return !s.approved && failed(s.trouble) }))
 	}
 	return nil
+}
+
+// awaitsTheOld names the stores whose word the new ones need.
+func (o *office) awaitsTheOld() error {
+	var old []string
+	for _, name := range slices.Sorted(maps.Keys(o.stores)) {
+		if s := o.stores[name]; o.seated(s) && (failed(s.trouble) || !o.counts(s)) {
+			old = append(old, name)
+		}
+	}
+	return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy, and a new store counts only once the old ones have heard of it. "+
+		"Start these where they were, or run `tess admin quorum lost NAME` for each whose disk is gone for good: %s", strings.Join(old, ", "))
 }
 
 func failed(why error) bool { return why != nil && !errors.Is(why, errUntried) }

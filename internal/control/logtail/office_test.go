@@ -4,20 +4,34 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
+
+func rosterOf(nodes ...*api.Node) *Roster {
+	r := new(Roster)
+	for _, n := range nodes {
+		r.Seats = append(r.Seats, &Seat{Name: n.Name, Address: n.Address})
+	}
+	return r
+}
+
+// enrolled returns an office with these stores on its roster.
+func enrolled(small bool, nodes ...*api.Node) *office {
+	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true, Roster: rosterOf(nodes...)}, small)
+	o.list(nodes, 1)
+	return o
+}
 
 // following returns an office with a store at each of the sites, all of them claimed.
 func following(sites ...string) *office {
-	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true}, false)
 	var nodes []*api.Node
 	for i, site := range sites {
 		nodes = append(nodes, &api.Node{Name: fmt.Sprint(i), Site: site})
 	}
-	o.list(nodes)
+	o := enrolled(false, nodes...)
 	for _, n := range nodes {
 		o.claimed(n.Name, false)
 	}
@@ -71,7 +85,7 @@ func TestTheLogLeavesStoresThatAreShortAndOtherwiseStopsGrowing(t *testing.T) {
 func TestARestoredGroupSendsNothingUntilEveryStoreIsClaimed(t *testing.T) {
 	o := following("a", "b")
 	o.ledger = &Ledger{Required: true, Succession: &Succession{Stores: []string{"0", "1", "2"}}}
-	o.list([]*api.Node{{Name: "0"}, {Name: "1"}, {Name: "2"}})
+	o.list([]*api.Node{{Name: "0"}, {Name: "1"}, {Name: "2"}}, 1)
 	if o.expectKeepers(t, ""); o.maySucceed() {
 		t.Error("it goes on without a store")
 	}
@@ -82,9 +96,7 @@ func TestARestoredGroupSendsNothingUntilEveryStoreIsClaimed(t *testing.T) {
 
 // Two stores that have missed an entry must not outvote the two that were told of it.
 func TestASmallGroupNeedsAllStoresButOne(t *testing.T) {
-	o := following("a", "b")
-	o.doubted = true
-	o.list([]*api.Node{{Name: "0"}, {Name: "1"}, {Name: "2"}, {Name: "3"}})
+	o := enrolled(true, &api.Node{Name: "0"}, &api.Node{Name: "1"}, &api.Node{Name: "2"}, &api.Node{Name: "3"})
 	for _, name := range []string{"0", "1", "2"} {
 		if o.mayClaim() || o.inOffice() {
 			t.Errorf("it goes on before it has heard store %s", name)
@@ -121,8 +133,7 @@ func TestASmallGroupDoesWithoutTwoRegions(t *testing.T) {
 
 func testDoesWithout(t *testing.T, site, region string) {
 	nodes := []*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: site}, {Name: "2", Site: "c", Region: "r"}, {Name: "3", Site: "d", Region: region}}
-	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true}, true)
-	o.list(nodes)
+	o := enrolled(true, nodes...)
 	turn := func(held uint64, up, down string) {
 		for i := range up {
 			o.lost(down[i:i+1], errors.New("no answer"))
@@ -139,50 +150,28 @@ func testDoesWithout(t *testing.T, site, region string) {
 	}
 }
 
-func TestAnUpgradedGridWaitsForTheStoresOnlyOnceItCanLoseOne(t *testing.T) {
-	o := following("a", "b", "c")
-	o.lost("2", errOldStore)
-	o.acked("0", &api.TailAck{Held: 1})
-	if o.acked("1", &api.TailAck{Held: 1}); o.mayRequire() {
-		t.Error("it rests on the only two that can keep the log")
-	}
-	if o.lost("2", errBroken); !o.mayRequire() {
-		t.Error("it does without the log for the sake of a store that is dead")
-	}
-	o.claimed("2", false)
-	if o.acked("2", &api.TailAck{Held: 1}); !o.mayRequire() {
-		t.Error("it does without the log though three keep it")
-	}
-}
-
-func smallGroup(reigns ...*Reign) *office {
-	o := newOffice(&api.TailPoint{Group: 1, Term: 9}, &Ledger{Required: true, Reigns: reigns}, true)
-	o.list([]*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "b"}, {Name: "2", Region: "r"}, {Name: "3", Region: "r"}})
-	return o
-}
-
-// Release 0.7 went on with the region alone. The disk may be from before that, as the centre's are.
-func TestASmallGroupDoesWithoutARegionOnlyOnceNoOlderLeaderCanHaveCountedOnIt(t *testing.T) {
-	for term, want := range map[uint64]bool{2: false, 3: true} {
-		o := smallGroup(&Reign{Term: 2, Index: 1}, &Reign{Term: 3, Index: 3, KnowsZones: true}, &Reign{Term: 9, Index: 8, KnowsZones: true})
-		for _, name := range []string{"0", "1"} {
-			check(o.judge(name, &api.TailStanding{Committed: o.self.At(term, term)}, 9, 0))
+// Release 0.8 may have gone on with the region alone. The disk may be from before that, as the centre's are.
+func TestASmallGroupDoesWithoutARegionOnlyOnceItHasARoster(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		o := enrolled(true, &api.Node{Name: "0", Site: "a"}, &api.Node{Name: "1", Site: "b"}, &api.Node{Name: "2", Region: "r"}, &api.Node{Name: "3", Region: "r"})
+		if !upgraded {
+			o.take(&Ledger{Required: true})
 		}
-		if o.mayClaim() != want {
-			t.Errorf("with the centre last led in term %d, it goes on: %t", term, !want)
+		check(o.judge("0", new(api.TailStanding), 9, 0))
+		if check(o.judge("1", new(api.TailStanding), 9, 0)); o.mayClaim() != upgraded {
+			t.Errorf("with a roster: %t, it goes on: %t", upgraded, !upgraded)
 		}
 	}
 }
 
-func TestASmallGroupWorksOnARegionsStores(t *testing.T) {
-	o := smallGroup()
-	for name := range o.stores {
-		check(o.judge(name, new(api.TailStanding), 3, 0))
-		o.claimed(name, false)
+func TestOneStoreOrOneSiteOfThreeConfirmsNothing(t *testing.T) {
+	for sites, want := range map[string]uint64{"a": 0, "aabc": 0, "aab": 9, "abc": 9} {
+		o := following(strings.Split(sites, "")...)
+		o.acked("0", &api.TailAck{Held: 9})
+		if o.acked("1", &api.TailAck{Held: 9}); o.advance() != want {
+			t.Errorf("with stores at %s, the first two confirm up to %d", sites, o.held)
+		}
 	}
-	o.lost("0", errBroken)
-	o.lost("1", errBroken)
-	bugtest.Shows(t, o.stalled() != nil, "4063: it confirms nothing, though two stores are up", o.stalled())
 }
 
 func TestADamagedCopyIsMendedThoughThreeOthersKeepTheLog(t *testing.T) {
@@ -200,7 +189,7 @@ func TestADamagedCopyIsMendedThoughThreeOthersKeepTheLog(t *testing.T) {
 // The live leader would be shut out of that store, and has no third.
 func TestADrillClaimsNoEmptyStoreWhileTheOtherObjects(t *testing.T) {
 	o := newOffice(&api.TailPoint{Epoch: 9, Group: 1, Term: 2}, &Ledger{Required: true, Succession: &Succession{MadeMs: 1000}}, true)
-	o.list([]*api.Node{{Name: "empty"}, {Name: "other"}})
+	o.list([]*api.Node{{Name: "empty"}, {Name: "other"}}, 1)
 	check(o.judge("empty", &api.TailStanding{NowMs: 5000}, 3, 5000))
 	o.lost("other", o.judge("other", &api.TailStanding{NowMs: 5000, LedMs: 4999}, 3, 5000))
 	if o.mayClaim() {

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -23,13 +21,12 @@ import (
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
-	"example.org/tess/internal/platform/node"
 )
 
 // Options say which stores a restore asks.
 type Options struct {
 	Addresses  []string      // of stores that the backup may not know; any one names the rest
-	Without    []string      // the names of stores that are not waited for, nor believed
+	Without    []string      // the names of stores that are declared lost, and so are not waited for, nor believed
 	BackupOnly bool          // go back to the backup, whatever the stores have
 	Patience   time.Duration // how long to wait for a store
 	Proxy      string
@@ -59,13 +56,10 @@ type Recovered struct {
 	Poison *replica.Poison // if set, the log was taken only up to there
 	// Whole says that the state has all that anybody was told. Otherwise the grid may have gone further, and its numbers must be skipped.
 	Whole bool
-	// Unwitnessed says that no server could tell whether other stores have joined, and that only this keeps the state from being Whole.
-	Unwitnessed bool
-	// LacksChanges says that a server has a later directory than the state, as after a change by an admin that the stores did not get.
+	// LacksChanges says that a store has a later directory than the state, as after a change by an admin that the stores did not get.
 	LacksChanges bool
 	// Forgotten is what Options.BackupOnly has done without, if that could be read. It shows which numbers have been used.
 	Forgotten *Recovered
-	Unheard   []string // the stores that Options.BackupOnly has not waited for
 
 	Successor      *Ledger
 	DirectoryEpoch uint64 // the highest that a store knew
@@ -78,48 +72,21 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 		return nil, err
 	}
 	defer v.transport.CloseIdleConnections()
-	r := &Recovered{State: backup}
-	v.askWitnesses(ctx, v.directory)
-	for o.BackupOnly && slices.ContainsFunc(v.silent(), v.unasked) {
-		v.ask(ctx)
+	r, err := v.furthest(ctx, backup, replay)
+	if err != nil {
+		return nil, err
 	}
-	// The log can name a store that none of those heard had heard of.
-	for asked := o.BackupOnly; !asked; asked = len(v.silent()) == 0 {
-		if err := v.hearAll(ctx); err != nil {
-			return nil, err
-		}
-		if r, err = v.take(ctx, backup, replay); err != nil {
-			return nil, err
-		}
-		v.learn(r.Registry.GetDirectory())
-		v.askWitnesses(ctx, r.Registry.GetDirectory())
-	}
-	lost := len(slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(o.Without))), func(name string) bool {
-		return !slices.ContainsFunc(v.stores(), func(n *api.Node) bool { return n.Name == name })
-	}))
-	unheard := o.BackupOnly || lost > 0
-	if !unheard && len(furthest(v.heard)) == 0 && backup.Ledger.GetRequired() {
-		return nil, errors.New("no store has the log that followed this backup. If they have lost it, give --backup-only")
-	}
-	if !o.BackupOnly {
-		v.vouch(r, lost)
-	} else {
-		for _, n := range v.silent() {
-			r.Unheard = append(r.Unheard, cmp.Or(n.Name, n.Address))
-		}
-		if r.Forgotten, err = v.take(ctx, backup, replay); err == nil { // a log that cannot be read is one reason to do without it
-			v.vouch(r.Forgotten, lost+len(r.Unheard))
-		} else if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
+	if o.BackupOnly {
+		r = &Recovered{State: backup, Forgotten: r}
 	}
 	r.DirectoryEpoch = v.directory.GetEpoch()
-	r.LacksChanges = max(r.DirectoryEpoch, v.hearsay.GetEpoch()) > r.Registry.GetDirectory().GetEpoch()
+	r.LacksChanges = r.DirectoryEpoch > r.Registry.GetDirectory().GetEpoch()
 	var floor uint64
-	if unheard { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
+	if o.BackupOnly || v.lost() > 0 { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
 		floor = uint64(max(time.Now().Unix(), 0))
 	}
 	r.Successor = r.source().successor(v.heard, floor)
+	r.Successor.Roster = r.Successor.Roster.without(o.Without...)
 	succession := r.Successor.Succession
 	if !r.Whole {
 		succession.Drill = v.led
@@ -129,13 +96,40 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 	return r, nil
 }
 
-// vouch judges whether a state is whole, which was taken without so many stores.
-func (v *survey) vouch(r *Recovered, unheard int) {
-	// Two stores had all that was told, so one may be lost.
-	if unheard+forgetful(v.heard) <= 1 && r.Poison == nil && len(furthest(v.heard)) > 0 && r.Ledger.GetRequired() {
-		r.Unwitnessed = !v.witnessed(r.Registry.GetDirectory())
-		r.Whole = !r.Unwitnessed
+// furthest hears every store, and returns the furthest state. That is nil for a log that Options.BackupOnly cannot read.
+func (v *survey) furthest(ctx context.Context, backup *State, replay Replay) (r *Recovered, err error) {
+	if len(v.stores())+len(v.Addresses) == 0 && !v.BackupOnly {
+		return nil, errors.New("the backup is from before any store had joined. Give a store's address with --store, or --backup-only if the grid never had one")
 	}
+	// The log can name a store that none of those heard had heard of.
+	for heard := false; !heard; heard = len(v.silent()) == 0 {
+		if err := v.hearAll(ctx); err != nil {
+			return nil, err
+		}
+		if r, err = v.take(ctx, backup, replay); err != nil && v.BackupOnly {
+			return nil, ctx.Err()
+		} else if err != nil {
+			return nil, err
+		}
+		v.learn(r.Registry.GetDirectory())
+	}
+	// Two stores had every confirmed entry, so the log of one may be missing.
+	empty := forgetful(v.heard)
+	missing := v.lost() + len(empty)
+	if missing > 1 && len(empty) > 0 && r.Ledger.GetRequired() && !v.BackupOnly {
+		return nil, fmt.Errorf("these stores have lost their copy of the log, and may have had the newest of what users were told: %s. "+
+			"Start them on their own disks if those exist. Otherwise give --without %s, which may forget confirmed work",
+			strings.Join(empty, ", "), strings.Join(slices.Concat(v.Without, empty), ","))
+	}
+	r.Whole = missing <= 1 && len(v.stores()) > 1 && len(furthest(v.heard)) > 0 && r.Poison == nil && r.Ledger.GetRequired()
+	return r, nil
+}
+
+func (v *survey) stores() []*api.Node { return v.directory.Servers(api.Role_ROLE_STORE, "") }
+
+// lost counts the grid's stores that are declared lost.
+func (v *survey) lost() int {
+	return len(slices.DeleteFunc(v.stores(), func(n *api.Node) bool { return !slices.Contains(v.Without, n.Name) }))
 }
 
 // A survey asks the stores what they have.
@@ -144,16 +138,13 @@ type survey struct {
 	dialer    *dial.Dialer
 	transport *http.Transport
 	pass      string
-	rollPass  string
 	sealer    sealer
 
 	directory *api.Directory               // the newest
-	heard     map[string]*api.TailStanding // by name; nil from a store that keeps no tail
+	heard     map[string]*api.TailStanding // by name
 	at        map[string]string            // the address at which each was heard
 	answers   map[string]error             // by address
-	hearsay   *api.Directory               // the newest that a witness gave
 	seats     map[seat]bool                // the entries of directories for which some store has answered
-	witnesses map[seat]node.Roll           // all that askWitnesses has tried
 	led       bool                         // some store has a leader at work
 }
 
@@ -165,13 +156,9 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	rollPass, err := auth.CA{Key: grid.CaKey}.RollPass()
-	if err != nil {
-		return nil, err
-	}
 	pass, err := auth.CA{Key: grid.CaKey}.Pass()
 	return &survey{
-		Options: o, dialer: dialer, witnesses: map[seat]node.Roll{}, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, rollPass: rollPass, sealer: grid.CaKey, directory: grid.Directory,
+		Options: o, dialer: dialer, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, sealer: grid.CaKey, directory: grid.Directory,
 		heard: map[string]*api.TailStanding{}, at: map[string]string{}, answers: map[string]error{}, seats: map[seat]bool{},
 	}, err
 }
@@ -209,9 +196,6 @@ func (v *survey) ask(ctx context.Context) {
 			mu.Lock()
 			defer mu.Unlock()
 			name := standing.GetName()
-			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				name, err = n.Name, nil
-			}
 			if v.answers[n.Address] = err; err == nil && name != "" && !slices.Contains(v.Without, name) {
 				v.note(seat{name, n.Address}, standing)
 			}
@@ -244,9 +228,6 @@ func (v *survey) unasked(n *api.Node) bool {
 }
 
 func (v *survey) hearAll(ctx context.Context) error {
-	if len(v.stores())+len(v.Addresses) == 0 {
-		return errors.New("the backup is from before any store had joined. Give a store's address with --store, or --backup-only if the grid never had one")
-	}
 	for began, failures := time.Now(), 0; len(v.silent()) > 0; failures++ {
 		if !slices.ContainsFunc(v.silent(), v.unasked) {
 			if time.Since(began) > v.Patience {

@@ -1,6 +1,7 @@
 package logtail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,11 +42,8 @@ type Config struct {
 	Log      *replica.Replica
 	Machine  *Machine
 	Registry *registry.Machine
-	// Upgrade returns once no member that lacks the Machine can ever lead, or with ctx's error.
-	Upgrade func(ctx context.Context) error
-	// MayPause reports whether every member knows Command_Pause, Command_Anywhere and Command_WaivedBy.
-	MayPause func() bool
-	Rebuild  Rebuild
+	// MayEnrol reports whether every member knows Command_Roster.
+	MayEnrol func() bool
 	// Recall is registry.Service's.
 	Recall func(context.Context, *api.Directory) error
 }
@@ -56,11 +54,10 @@ type Service struct {
 	// States have connections of their own, so that entries do not wait behind them.
 	entries, states *http.Transport
 
-	mu         sync.Mutex
-	office     *office        // nil unless this member leads
-	told       *replica.Still // the newest state that an Await has let out under this office
-	companions companions
-	changed    chan struct{} // closed and replaced when the office has anything new to say
+	mu      sync.Mutex
+	office  *office        // nil unless this member leads
+	told    *replica.Still // the newest state that an Await has let out under this office
+	changed chan struct{}  // closed and replaced when the office has anything new to say
 }
 
 // New returns a Service, which the caller closes.
@@ -68,7 +65,7 @@ func New(cfg Config) *Service {
 	dial := func(silence time.Duration) *http.Transport {
 		return cfg.Node.Dialer.Control(api.Role_ROLE_STORE, silence)
 	}
-	return &Service{Config: cfg, entries: dial(silence), states: dial(tail.RebaseSilence), companions: companions{}, changed: make(chan struct{})}
+	return &Service{Config: cfg, entries: dial(silence), states: dial(tail.RebaseSilence), changed: make(chan struct{})}
 }
 
 // Close ends the connections.
@@ -84,7 +81,9 @@ func (s *Service) Transport() http.RoundTripper { return s.entries }
 func (s *Service) update(o *office, fn func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	o.ledger = s.Machine.Ledger()
+	if ledger := s.Machine.Ledger(); ledger != o.ledger {
+		o.take(ledger)
+	}
 	fn()
 	o.advance()
 	s.wake()
@@ -122,20 +121,8 @@ func (s *Service) until(ctx context.Context, holds func() bool) error {
 	}
 }
 
-func (s *Service) required() bool {
-	if s.Machine.Ledger().GetRequired() {
-		return true
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.office != nil && s.office.required()
-}
-
 // Await returns once the stores have all that the caller can have read from the machines so far. After an error, none of that may be told.
 func (s *Service) Await(ctx context.Context) error {
-	if !s.required() {
-		return nil
-	}
 	state, err := s.Log.Still()
 	if err != nil {
 		return err
@@ -175,8 +162,8 @@ func (s *Service) Stalled() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.office
-	if o == nil || !o.required() || o.stalled() == nil {
-		if l := s.Machine.Ledger(); l.GetRequired() && l.GetSuccession().GetMadeMs() != 0 {
+	if o == nil || o.stalled() == nil {
+		if s.Machine.Ledger().GetSuccession().GetMadeMs() != 0 {
 			return errUnheard
 		}
 		return nil
@@ -191,7 +178,7 @@ func (s *Service) Stalled() error {
 func (s *Service) Unkept() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.office != nil && s.office.required() && s.office.stalled() != nil
+	return s.office != nil && s.office.stalled() != nil
 }
 
 // Stuck reports whether entries wait for stores whose calls have failed, though those may take each new claim.
@@ -199,7 +186,7 @@ func (s *Service) Stuck() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.office
-	if o == nil || !o.required() || o.suffice(func(s *store) bool { return !s.broke }) {
+	if o == nil || o.suffice(func(s *store) bool { return !s.broke }) {
 		return false
 	}
 	committed, err := s.Log.Committed(o.self.Term)
@@ -221,7 +208,7 @@ func (s *Service) Problems() (problems []string, behind string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.office
-	if o == nil || !o.required() || len(o.stores) == 0 { // the matchmakers of a new grid are checked before any store joins
+	if o == nil || len(o.stores) == 0 { // the matchmakers of a new grid are checked before any store joins
 		return nil, ""
 	}
 	if err := o.stalled(); err != nil {
@@ -234,7 +221,7 @@ func (s *Service) Problems() (problems []string, behind string) {
 	if o.cramped() {
 		problems = append(problems, crampedText)
 	}
-	if o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0 || o.count(func(s *store) bool { return s.chosen }) < min(keepers, o.count(mayKeep)) {
+	if o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0 || o.count(func(s *store) bool { return s.chosen }) < min(keepers, len(o.stores)) {
 		behind = "not all the stores that should keep the matchmakers' log have it so far"
 	}
 	if !o.keeping() {
@@ -246,14 +233,42 @@ func (s *Service) Problems() (problems []string, behind string) {
 	return problems, behind
 }
 
-func mayKeep(s *store) bool { return !errors.Is(s.trouble, errOldStore) }
+// DeclareLost returns once a store is off the roster. Only the leader can.
+func (s *Service) DeclareLost(ctx context.Context, name string) error {
+	s.mu.Lock()
+	o, err := s.office, replica.ErrNotLeader
+	if o != nil {
+		err = o.declareLost(name)
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return cmp.Or(s.until(ctx, func() bool {
+		if s.office != o {
+			err = replica.ErrUnknownOutcome
+		}
+		return err != nil || !o.store(name).declaredLost
+	}), err)
+}
+
+// Mark returns the newest confirmed point, or nil if this leader has confirmed nothing.
+func (s *Service) Mark() *api.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := s.office
+	if o == nil || o.held < o.began {
+		return nil
+	}
+	return &api.Mark{Group: o.self.Group, Term: o.self.Term, Index: o.held, Run: o.self.Run}
+}
 
 // Lead serves until ctx, which must end with this member's leadership, does.
 func (s *Service) Lead(ctx context.Context) {
 	mark := s.Log.Mark()
-	reign := &Reign{Term: mark.Term, Run: mark.Run, Index: s.Log.FirstAfter(s.Machine.Ledger().lastTerm()), KnowsZones: true}
+	reign := &Reign{Term: mark.Term, Run: mark.Run, Index: s.Log.FirstAfter(s.Machine.Ledger().lastTerm())}
 	begun := s.Machine.Ledger().lastTerm() == mark.Term // if this follows a panic
-	if s.Upgrade(ctx) != nil || !begun && s.propose(ctx, &Command{Kind: &Command_Begin{reign}}) != nil {
+	if !begun && s.propose(ctx, &Command{Kind: &Command_Begin{reign}}) != nil {
 		return
 	}
 	state, ledger := s.Registry.State(), s.Machine.Ledger()
@@ -263,9 +278,7 @@ func (s *Service) Lead(ctx context.Context) {
 		return
 	}
 	o := newOffice(&api.TailPoint{Epoch: ledger.Epoch, Group: mark.Group, Term: mark.Term, Run: mark.Run}, ledger, s.Log.Small())
-	o.takeOver(s.noteCompanion(mark.Run))
-	_, own := o.reigns()
-	o.paused = own.GetPausedAt() > 0
+	o.began = s.Log.Mark().Index
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -274,33 +287,27 @@ func (s *Service) Lead(ctx context.Context) {
 		s.told.Release()
 		s.office, s.told = nil, nil
 	})
-	// This is not waited for, since a caller that has stopped reading may hold its state.
-	go crash.Loop(ctx, func(ctx context.Context) { s.rebuildTold(ctx, o, pass, state.GetCaKey()) })
 	type route struct{ name, address string }
 	stops := map[route]context.CancelFunc{}
 	var listed *api.Directory
 	for ticker := time.NewTicker(review); ; {
 		var next *Command
-		committed, err := s.Log.Committed(mark.Term)
+		d, mayEnrol := s.Registry.State().GetDirectory(), s.MayEnrol()
+		committed, err := s.Log.Committed(mark.Term) // after d, so that it covers that
 		if err != nil {
 			return
 		}
-		d, mayPause := s.Registry.State().GetDirectory(), s.MayPause()
 		s.update(o, func() {
 			s.office = o
-			if spreads := s.Log.FewVoters(); d != listed || spreads != o.spreads {
-				o.spreads = spreads
-				o.list(d.Servers(api.Role_ROLE_STORE, ""))
+			if small := s.Log.FewVoters(); d != listed || small != o.small {
+				o.small = small
+				o.list(d.Servers(api.Role_ROLE_STORE, ""), committed)
 			}
 			o.doubted = o.doubted && s.Log.Small()
 			if o.maySucceed() {
 				next = &Command{Kind: &Command_Succeeded{true}}
-			} else if !o.ledger.Required && o.mayRequire() {
-				next = &Command{Kind: &Command_Require{true}}
-			} else if mayPause || o.paused {
-				if next = o.pause(committed); next == nil && mayPause {
-					next = o.waive(committed, int(d.Lease()/review))
-				}
+			} else if mayEnrol || o.ledger.GetRoster() != nil {
+				next = o.enrol()
 			}
 		})
 		if d != listed {
@@ -322,9 +329,6 @@ func (s *Service) Lead(ctx context.Context) {
 			}
 		}
 		if next != nil && s.propose(ctx, next) == nil {
-			if at := next.GetPause().GetPausedAt(); at > 0 {
-				s.Node.Log.Warn("confirming nothing more until enough stores are back", "last_entry", at)
-			}
 			continue
 		}
 		select {

@@ -14,11 +14,24 @@ import (
 
 // mayLoseDisk reports whether the promise covers that now, and stops the matchmakers that an operator should have stopped by then.
 func (w *world) mayLoseDisk() bool {
-	if w.exposed || len(w.told) == 0 || len(w.stores) == 1 || slices.ContainsFunc(w.groups, func(g *group) bool { return g != w.real }) {
+	if w.exposed || len(w.told) == 0 || slices.ContainsFunc(w.groups, func(g *group) bool { return g != w.real }) {
 		return false
 	}
 	w.exposed, w.made = true, nil
 	return true
+}
+
+// join adds two stores, often while all the others are down.
+func (w *world) join() {
+	w.seen["a store joins"]++
+	if w.rand.IntN(2) == 0 {
+		for _, s := range w.stores {
+			s.down = true
+			w.reboot(s, s.fs)
+		}
+	}
+	w.addStore()
+	w.addStore()
 }
 
 func (w *world) fault() {
@@ -27,7 +40,7 @@ func (w *world) fault() {
 	if len(w.groups) > 0 {
 		g = pick(w.rand, w.groups)
 	}
-	n := w.rand.IntN(20)
+	n := w.rand.IntN(22)
 	defer w.trace(fmt.Sprint("fault ", n, " at ", s.node.Name))
 	switch {
 	case n < 4 && g != nil:
@@ -67,6 +80,8 @@ func (w *world) fault() {
 		w.made = append(w.made, w.restore(nil))
 	case n < 19 && len(w.made) > 0:
 		w.groups, w.made = append(w.groups[max(len(w.groups)-2, 0):], w.made[len(w.made)-1]), w.made[:len(w.made)-1]
+	case n > 19 && len(w.stores) < 7 && len(w.real.leaders) > 0:
+		w.join()
 	case w.rand.IntN(2) == 0 || g == nil:
 		w.groups = []*group{w.restore(nil)}
 	}
@@ -115,13 +130,7 @@ func (w *world) run() {
 }
 
 // TESS_SIM_SEEDS=1-100000 runs others, and TESS_SIM_TRACE=1 shows each fault.
-func TestSeeds(t *testing.T) { testSeeds(t, func(*world) {}) }
-
-func TestSeedsWithPauses(t *testing.T) {
-	testSeeds(t, func(w *world) { w.pauses = true }, "a new leader reads the last state that was told")
-}
-
-func testSeeds(t *testing.T, tune func(*world), sights ...string) {
+func TestSeeds(t *testing.T) {
 	t.Parallel()
 	first, last := uint64(1), uint64(300)
 	if n, _ := fmt.Sscanf(os.Getenv("TESS_SIM_SEEDS"), "%d-%d", &first, &last); n == 1 {
@@ -143,7 +152,6 @@ func testSeeds(t *testing.T, tune func(*world), sights ...string) {
 				}
 			}()
 			w := newWorld(seed)
-			tune(w)
 			defer w.trace("end")
 			w.run()
 			for what, n := range w.seen {
@@ -152,10 +160,10 @@ func testSeeds(t *testing.T, tune func(*world), sights ...string) {
 		}()
 	}
 	t.Log(seen)
-	for _, what := range append([]string{
-		"a restored group serves", "a store's disk is old or empty", "a matchmaker's disk is early", "a store is done without", "the backup is further",
+	for _, what := range []string{
+		"a store joins", "a new store waits for the old ones", "a new store is enrolled", "a restored group serves", "a store's disk is old or empty", "a matchmaker's disk is early", "a store is done without", "the backup is further",
 		errOtherHistory.Error(), errRestored.Error(), errOtherLeader.Error(), errOvertaken.Error(),
-	}, sights...) {
+	} {
 		if seen[what] == 0 && last-first >= 100 {
 			t.Errorf("no seed came to this: %s", what)
 		}

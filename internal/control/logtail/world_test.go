@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -26,15 +25,14 @@ type entry struct {
 
 // A group is one history of one group of matchmakers. Entry i is at log[i-1].
 type group struct {
-	epoch, id  uint64
-	origin     []uint64 // the ids that it was restored with
-	committed  []entry
-	term       uint64
-	small      bool
-	suffixes   [][]entry // logs of earlier leaders, from which the next may come
-	leaders    []*leader // the newest last
-	stopped    bool
-	companions companions // of the processes that run now
+	epoch, id uint64
+	origin    []uint64 // the ids that it was restored with
+	committed []entry
+	term      uint64
+	small     bool
+	suffixes  [][]entry // logs of earlier leaders, from which the next may come
+	leaders   []*leader // the newest last
+	stopped   bool
 }
 
 func ledgerOf(log []entry) (l *Ledger) {
@@ -55,15 +53,14 @@ func (g *group) ids(upTo uint64) []uint64 {
 }
 
 type leader struct {
-	group      *group
-	self       *api.TailPoint
-	log        []entry
-	begun      uint64 // the index of its reign's entry
-	committed  uint64
-	compacted  uint64
-	office     *office // nil until its reign is committed
-	sessions   map[string]*session
-	companions companions
+	group     *group
+	self      *api.TailPoint
+	log       []entry
+	begun     uint64 // the index of its reign's entry
+	committed uint64
+	compacted uint64
+	office    *office // nil until its reign is committed
+	sessions  map[string]*session
 }
 
 func (l *leader) holds(term, index uint64) bool {
@@ -112,9 +109,7 @@ type world struct {
 	told []uint64
 	// exposed says that the promise does not cover another lost disk: the last one has not been made up for.
 	exposed bool
-	pauses  bool // leaders log how far they have told when the stores fail
-	zones   bool // leaders know of zones, and may waive them
-	pairs   bool // a small group may change its leader with no start
+	named   map[uint64]int // by an entry's id: the directory has the first so many stores from there on
 	seen    map[string]int
 }
 
@@ -130,15 +125,31 @@ func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
 
 func newWorld(seed uint64) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), ledgers: map[uint64]*Ledger{}, seen: map[string]int{}}
-	for i := range pick(w.rand, []int{1, 2, 3, 3, 3, 4, 6}) {
-		s := &simStore{node: &api.Node{Name: fmt.Sprint("store-", i), Site: fmt.Sprint("site-", w.rand.IntN(4))}}
-		w.stores = append(w.stores, s)
-		w.reboot(s, vfs.NewCrashableMem())
+	w.named = map[uint64]int{}
+	var nodes []*api.Node
+	for range pick(w.rand, []int{2, 3, 3, 3, 4, 6}) {
+		nodes = append(nodes, w.addStore())
 	}
-	w.real = w.found(nil, &Ledger{Required: true})
+	w.real = w.found(nil, &Ledger{Required: true, Roster: rosterOf(nodes...)}, len(nodes))
 	w.groups = []*group{w.real}
 	w.backUp(w.real)
 	return w
+}
+
+func (w *world) addStore() *api.Node {
+	s := &simStore{node: &api.Node{Name: fmt.Sprint("store-", len(w.stores)), Address: "there", Site: fmt.Sprint("site-", w.rand.IntN(4))}}
+	w.stores = append(w.stores, s)
+	w.reboot(s, vfs.NewCrashableMem())
+	return s.node
+}
+
+// directory returns the stores that some entries name.
+func (w *world) directory(ids []uint64) []*simStore {
+	n := 0
+	for _, id := range ids {
+		n = max(n, w.named[id])
+	}
+	return w.stores[:n]
 }
 
 func (w *world) entry(term uint64, c *Command) entry {
@@ -146,9 +157,10 @@ func (w *world) entry(term uint64, c *Command) entry {
 	return entry{term, w.serial, c}
 }
 
-func (w *world) found(origin []uint64, l *Ledger) *group {
+func (w *world) found(origin []uint64, l *Ledger, stores int) *group {
 	g := &group{epoch: l.Epoch, id: w.rand.Uint64(), origin: origin, term: 1, small: true}
 	w.commitTo(g, []entry{w.entry(1, &Command{Kind: &Command_Found{l}})})
+	w.named[w.serial] = stores
 	return g
 }
 
@@ -174,15 +186,11 @@ func (w *world) elect(g *group) {
 	l.log = append(log, w.entry(g.term, nil))
 	before := ledgerOf(log).lastTerm()
 	first := uint64(slices.IndexFunc(l.log, func(e entry) bool { return e.term > before })) + 1
-	l.log = append(l.log, w.entry(g.term, &Command{Kind: &Command_Begin{&Reign{Term: g.term, Run: l.self.Run, Index: first, KnowsZones: w.zones}}}))
+	l.log = append(l.log, w.entry(g.term, &Command{Kind: &Command_Begin{&Reign{Term: g.term, Run: l.self.Run, Index: first}}}))
 	l.begun = uint64(len(l.log))
-	if !w.pairs || g.companions == nil || w.rand.IntN(3) == 0 { // the members have started again
-		if g.companions = (companions{}); g.small { // there is no other member to be deposed by
-			g.leaders = nil
-		}
+	if g.small { // there is no other member to be deposed by
+		g.leaders = nil
 	}
-	l.companions = maps.Clone(g.companions)
-	g.companions[l.self.Run] = true
 	g.leaders = append(g.leaders[max(len(g.leaders)-2, 0):], l)
 }
 
@@ -195,14 +203,16 @@ func (w *world) lead(l *leader) {
 		if l.office != nil && l.office.maySucceed() {
 			c = &Command{Kind: &Command_Succeeded{true}}
 		} else if l.office != nil && !slices.ContainsFunc(l.log[l.committed:], func(e entry) bool { return e.command != nil }) {
-			if w.pauses {
-				c = l.office.pause(l.committed)
-			}
-			if c == nil && w.zones {
-				c = l.office.waive(l.committed, 0)
+			if c = l.office.enrol(); len(c.GetRoster().GetSeats()) > len(l.office.ledger.Roster.Seats) {
+				w.seen["a new store is enrolled"]++
+			} else if err := l.office.stalled(); err != nil && err.Error() == l.office.awaitsTheOld().Error() {
+				w.seen["a new store waits for the old ones"]++
 			}
 		}
 		l.log = append(l.log, w.entry(l.self.Term, c))
+		if w.rand.IntN(4) == 0 { // the stores join
+			w.named[w.serial] = len(w.stores)
+		}
 	case 1:
 		if from := max(l.committed, l.begun-1); l.self.Term == g.term {
 			l.committed = from + uint64(w.rand.IntN(len(l.log)-int(from)+1))
@@ -219,14 +229,13 @@ func (w *world) lead(l *leader) {
 	ledger := w.ledgers[l.log[l.committed-1].id]
 	if l.office == nil {
 		l.office = newOffice(l.self, ledger, g.small)
-		l.office.takeOver(l.companions)
-		var nodes []*api.Node
-		for _, s := range w.stores {
-			nodes = append(nodes, s.node)
-		}
-		l.office.list(nodes)
 	}
-	l.office.ledger, l.office.doubted = ledger, l.office.doubted && g.small
+	var nodes []*api.Node
+	for _, s := range w.directory(g.ids(l.committed)) {
+		nodes = append(nodes, s.node)
+	}
+	l.office.ledger, l.office.doubted, l.office.small = ledger, l.office.doubted && g.small, g.small
+	l.office.list(nodes, l.committed)
 	w.tell(l)
 }
 
@@ -234,14 +243,6 @@ func (w *world) lead(l *leader) {
 func (w *world) tell(l *leader) {
 	o := l.office
 	held := min(o.advance(), l.committed)
-	if last := o.lastTold(); w.pauses && last < l.begun && o.source(last) != nil && l.self.Term == l.group.term && l.group == w.real {
-		w.seen["a new leader reads the last state that was told"]++
-		ids := l.group.ids(last)
-		if len(ids) < len(w.told) || !slices.Equal(ids[:len(w.told)], w.told) {
-			panic(fmt.Sprintf("a new leader reads\n%v after\n%v", ids, w.told))
-		}
-		w.told = ids
-	}
 	if held < l.begun-1 {
 		return
 	}
@@ -250,15 +251,6 @@ func (w *world) tell(l *leader) {
 		panic(fmt.Sprintf("a leader of epoch %d told\n%v after\n%v", l.group.epoch, ids, w.told))
 	}
 	if len(ids) > len(w.told) {
-		if o.waived > 0 && held > o.waived {
-			w.seen["zones are waived"]++
-		}
-		if o.bequeathed {
-			w.seen["a waiver outlasts an election"]++
-		}
-		if l.group.small && !o.doubted && o.count(func(s *store) bool { return !s.fenced }) > 1 {
-			w.seen["a small group does without two stores after an election"]++
-		}
 		if w.real != l.group {
 			w.real, w.images = l.group, nil
 			w.seen["a restored group serves"]++
@@ -281,6 +273,7 @@ func (w *world) feed(l *leader, store *simStore) {
 		delete(l.sessions, name)
 	}
 	switch {
+	case o.stores[name] == nil:
 	case s == nil && store.down:
 		o.lost(name, errBroken)
 	case s == nil:
@@ -335,7 +328,7 @@ func (w *world) send(l *leader, name string, s *session) {
 		if s.state == nil && (s.after == nil || s.wants) {
 			s.state = l.self.At(l.self.Term, l.committed)
 		}
-		last := min(uint64(len(l.log)), s.after.GetIndex()+uint64(w.rand.IntN(12)), limit(l.group.small, l.committed))
+		last := min(uint64(len(l.log)), s.after.GetIndex()+uint64(w.rand.IntN(12)), l.committed)
 		for m.After = s.after; s.after != nil && s.after.Index < last; {
 			e := l.log[s.after.Index]
 			m.Entries = append(m.Entries, &api.TailEntry{Term: e.term, Sealed: binary.BigEndian.AppendUint64(nil, e.id)})
@@ -385,17 +378,22 @@ func (w *world) backUp(g *group) {
 // restore makes a group from a backup and every store but one that may be named. It must have all that was told.
 func (w *world) restore(without *simStore) *group {
 	heard, disks := map[string]*api.TailStanding{}, map[string]*tail.Disk{}
-	for _, s := range w.stores {
-		if s != without {
-			heard[s.node.Name], disks[s.node.Name] = s.disk.Standing(), s.disk
+	backup := pick(w.rand, w.backups)
+	from := backup
+	for known := 0; known < len(w.directory(from.ids)); { // only the backup and the logs name stores
+		known = len(w.directory(from.ids))
+		for _, s := range w.stores[:known] {
+			if s != without {
+				heard[s.node.Name], disks[s.node.Name] = s.disk.Standing(), s.disk
+			}
 		}
-	}
-	from := pick(w.rand, w.backups)
-	if names := furthest(heard); len(names) > 0 && !from.outruns(heard) {
-		name := pick(w.rand, names)
-		from = saved{source{heard[name].Last, &Ledger{Required: true}}, fetch(disks[name])}
-	} else if len(names) > 0 {
-		w.seen["the backup is further"]++
+		if names := furthest(heard); len(names) > 0 && !backup.outruns(heard) {
+			name := pick(w.rand, names)
+			ids := fetch(disks[name])
+			from = saved{source{heard[name].Last, w.ledgers[ids[len(ids)-1]]}, ids}
+		} else if len(names) > 0 {
+			w.seen["the backup is further"]++
+		}
 	}
 	if len(from.ids) < len(w.told) || !slices.Equal(from.ids[:len(w.told)], w.told) {
 		panic(fmt.Sprintf("a restore brought back\n%v after\n%v", from.ids, w.told))
@@ -405,7 +403,7 @@ func (w *world) restore(without *simStore) *group {
 		floor = w.serial // as a right clock would be
 	}
 	w.seen["restore"]++
-	return w.found(from.ids, from.successor(heard, floor))
+	return w.found(from.ids, from.successor(heard, floor), 0)
 }
 
 func fetch(d *tail.Disk) (ids []uint64) {

@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
@@ -30,11 +29,11 @@ type forwarder struct {
 	refusals  *connect.ErrorWriter
 }
 
-func newForwarder(n *node.Node, log *replica.Replica, members *registry.Machine) *forwarder {
+func newForwarder(n *node.Node, log *replica.Replica, history *historyGuard) *forwarder {
 	transport := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, peerSilence)
 	// Or every request that finds no connection yet would dial its own, and a crowd would bury a new leader in handshakes.
 	transport.MaxConnsPerHost = 4
-	return &forwarder{log, transport, newHistoryGuard(n, log, members), connect.NewErrorWriter()}
+	return &forwarder{log, transport, history, connect.NewErrorWriter()}
 }
 
 func (f *forwarder) leaderOnly(h http.Handler) http.Handler {

@@ -34,6 +34,8 @@ type historyGuard struct {
 	log     *replica.Replica
 	invited *api.Mark
 	started time.Time
+	// confirmed is the only point that servers are shown, since a history that the stores lack may yet be given up.
+	confirmed func() *api.Mark
 	// restored is whether the group began with a backup.
 	restored bool
 	// firstCall is when this process was first called as leader.
@@ -43,12 +45,12 @@ type historyGuard struct {
 	objectors map[string]time.Time
 }
 
-func newHistoryGuard(n *node.Node, log *replica.Replica, members *registry.Machine) *historyGuard {
+func newHistoryGuard(n *node.Node, log *replica.Replica, members *registry.Machine, confirmed func() *api.Mark) *historyGuard {
 	n.SetHistory(func() *api.History {
 		return &api.History{Newest: &api.Mark{Group: log.Mark().Group}, Address: n.Address}
 	})
 	return &historyGuard{
-		node: n, log: log, invited: n.Invited(), started: time.Now(), objectors: map[string]time.Time{},
+		node: n, log: log, confirmed: confirmed, invited: n.Invited(), started: time.Now(), objectors: map[string]time.Time{},
 		restored: members.State().GetLost() != nil, firstCall: sync.OnceValue(time.Now),
 	}
 }
@@ -165,7 +167,7 @@ func (g *historyGuard) mostObject(name string) bool {
 // marking takes the mark as the answer begins, so that it covers all that the answer tells.
 func (g *historyGuard) marking(w http.ResponseWriter) http.ResponseWriter {
 	return checkedWriter{w, sync.OnceValue(func() error {
-		if m := registry.Mark(g.log); m.Term != 0 {
+		if m := g.confirmed(); m != nil {
 			api.SetHistory(w.Header(), &api.History{Newest: m})
 		}
 		return nil

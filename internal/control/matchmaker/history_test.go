@@ -72,7 +72,7 @@ func TestALargerGroupStopsOnlyWhenMostServersObject(t *testing.T) {
 		grid.Join(&api.Node{Role: api.Role_ROLE_STORE, Name: name}, "")
 	}
 	grid.Settle()
-	guard := newHistoryGuard(grid.Matchmaker, replicatest.Start(t, map[byte]replica.Machine{}), registry.NewMachine())
+	guard := newHistoryGuard(grid.Matchmaker, replicatest.Start(t, map[byte]replica.Machine{}), registry.NewMachine(), nil)
 	for _, name := range []string{"a", "a", "stranger", "b", "c"} {
 		if most := guard.mostObject(name); most != (name == "c") {
 			t.Errorf("after %s, most object: %v", name, most)

@@ -11,6 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/logtail"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
@@ -43,7 +44,7 @@ func Init(dir, name, address string, layout *api.Layout) (state *registry.State,
 	if err != nil {
 		return nil, "", err
 	}
-	_, err = replica.Bootstrap(newMachines().config(dir, name, address), cmd, upgradeCommand(), logtail.Founding())
+	_, err = replica.Bootstrap(newMachines().config(dir, name, address), cmd, replica.Command{Tag: queue.Tag, Data: queue.EncodeRuled()}, logtail.Founding())
 	return state, token, err
 }
 

@@ -4,7 +4,6 @@ package matchmaker
 import (
 	"context"
 	"net/http"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -83,15 +82,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	peers.mount(log)
 
 	members := registry.NewService(m.registry, log, m.queue)
-	forward := newForwarder(n, log, m.registry)
-	defer forward.transport.CloseIdleConnections()
-	told := &rebuilder{dir: filepath.Join(n.Dir, toldFolder), own: cfg.Dir, lend: log.Lend}
-	_ = os.RemoveAll(told.dir) // what a crash has left only takes room
 	tail := logtail.New(logtail.Config{
-		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue),
-		MayPause: func() bool { return true }, Rebuild: told.rebuild, Recall: members.Recall,
+		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Recall: members.Recall,
+		MayEnrol: func() bool { return m.queue.Needed() >= queue.Ruled },
 	})
 	defer tail.Close()
+	forward := newForwarder(n, log, newHistoryGuard(n, log, m.registry, tail.Mark))
+	defer forward.transport.CloseIdleConnections()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
 		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(onceKept(tail, h), auth.Control, roles...)))
 	}
@@ -102,7 +99,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	toOrigins.DisableKeepAlives = true // as for a listing
 	storeProbe, originProbe := probe{api.Role_ROLE_STORE, n.Directory, toStores}, probe{api.Role_ROLE_ORIGIN, n.Directory, toOrigins}
 	link := &uplink{self: n.Name, log: n.Log, measure: func(ctx context.Context) time.Duration { return peers.echoTime(ctx, log.Status()) }}
-	quorum{n, log, m.registry, storeProbe, originProbe, link}.mount(forward, members)
+	quorum{n, log, m.registry, tail, storeProbe, originProbe, link}.mount(forward, members)
 	path, h := members.Login(n.Dialer)
 	n.Mux.Handle(path, forward.leaderOnly(onceKept(tail, h)))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
@@ -125,7 +122,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)
-	told.disk = users.Disk
 	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &datasets.Stranded{Service: users.Datasets}
@@ -139,7 +135,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
-	return n.Serve(serving, web.Mount(n), link.review, tail.Accompany,
+	return n.Serve(serving, web.Mount(n), link.review,
 		func(ctx context.Context) error {
 			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers.votes, peers.entries, forward.transport)
 			return nil
@@ -156,6 +152,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				origins := reach{n.Directory, cutOffFromOrigins, originProbe.count, view.originsReachedBy, disk.unfit, log.HandOver}
 				err := runLoops(ctx, view.panics,
 					tail.Lead,
+					func(ctx context.Context) { shutOutOld(ctx, log, m.queue, members.Known) },
 					members.DropStrays,
 					users.Lead,
 					stranded.Lead,

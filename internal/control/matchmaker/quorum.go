@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
@@ -24,6 +25,7 @@ type quorum struct {
 	node            *node.Node
 	log             *replica.Replica
 	registry        *registry.Machine
+	tail            *logtail.Service
 	stores, origins probe
 	link            *uplink
 }
@@ -129,9 +131,15 @@ func (q quorum) Standing(ctx context.Context, req *api.StandingRequest) (*api.Me
 
 // DeclareLost implements api.QuorumHandler.
 func (q quorum) DeclareLost(ctx context.Context, req *api.DeclareLostRequest) (*api.DeclareLostResponse, error) {
-	if err := q.log.DeclareLost(ctx, req.Name); err != nil {
+	declare := q.log.DeclareLost
+	if q.registry.State().GetDirectory().Node(req.Name).GetRole() == api.Role_ROLE_STORE {
+		declare = q.tail.DeclareLost
+	}
+	if err := declare(ctx, req.Name); errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrUnknownOutcome) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeNotFound, err)
 	}
-	q.node.Log.Warn("an admin has declared a matchmaker lost", "name", req.Name, "admin", auth.Caller(ctx).Name)
+	q.node.Log.Warn("an admin has declared a server lost", "name", req.Name, "admin", auth.Caller(ctx).Name)
 	return new(api.DeclareLostResponse), nil
 }

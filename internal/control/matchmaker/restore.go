@@ -113,7 +113,7 @@ func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
 	}
 	latest := cmp.Or(found.Forgotten, found)
 	wishes := latest.Spent.Wishes
-	if !latest.Whole && !latest.Unwitnessed { // two stores that it lacks may have had more
+	if !latest.Whole { // two stores that it lacks may have had more
 		wishes = wishes.Unknown()
 	}
 	lost.Paced, lost.Wishes = latest.Registry.AllReported(queue.Oldest), wishes.Since(found.Spent.Wishes)

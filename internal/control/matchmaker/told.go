@@ -150,16 +150,12 @@ func upgradeCommand() replica.Command {
 	return replica.Command{Tag: queue.Tag, Data: queue.EncodeUpgrade()}
 }
 
-// upgrade shuts out members of releases before 0.8. One that led would tell what the stores lack.
-func upgrade(log *replica.Replica, q *queue.Queue) func(context.Context) error {
-	return func(ctx context.Context) error {
-		for tries := 1; q.Needed() < queue.Oldest; tries++ {
-			_, _ = log.Propose(ctx, queue.Tag, queue.EncodeUpgrade()) // the loop sees whether it took effect
-			if err := dial.Pause(ctx, tries, time.Second); err != nil {
-				return err
-			}
+// shutOutOld raises the state's format once every member knows of the stores' roster. One that led without it would count every store.
+func shutOutOld(ctx context.Context, log *replica.Replica, q *queue.Queue, known func(uint32) bool) {
+	for tries := 1; q.Needed() < queue.Ruled && dial.Pause(ctx, tries, time.Second) == nil; tries++ {
+		if known(queue.Ruled) {
+			_, _ = log.Propose(ctx, queue.Tag, queue.EncodeRuled()) // the loop sees whether it took effect
 		}
-		return nil
 	}
 }
 

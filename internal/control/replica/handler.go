@@ -18,6 +18,7 @@ func (r *Replica) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+messagesPath, r.receiver(r.receiveMessages, streamLife))
 	mux.Handle("POST "+snapshotPath, r.receiver(r.receiveSnapshot, 0))
+	mux.HandleFunc("GET "+snapshotPath+"/{id}", r.serveReceived)
 	mux.HandleFunc("GET "+sparePath, r.serveSpare)
 	mux.HandleFunc(Path, func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "this matchmaker speaks version 1 of the replication protocol", http.StatusNotFound)
@@ -67,34 +68,4 @@ func (r *Replica) receiveMessages(in *bufio.Reader) error {
 			return ErrStopped
 		}
 	}
-}
-
-func (r *Replica) receiveSnapshot(in *bufio.Reader) error {
-	if !r.receiving.TryLock() {
-		return errors.New("another snapshot is arriving")
-	}
-	defer r.receiving.Unlock()
-	if !r.enter() {
-		return ErrStopped
-	}
-	defer r.users.Done()
-	env, err := readEnvelope(in)
-	if err != nil {
-		return err
-	}
-	state, err := r.disk.Stage(in)
-	if err != nil {
-		r.cfg.Logger.Warn("could not receive a snapshot", "from", env.Name, "error", err)
-		return errors.Join(err, r.disk.Discard())
-	}
-	accepted, installed := false, make(chan struct{})
-	r.do(func() { accepted, r.installed = r.core.ReceiveSnapshot(env, state), installed })
-	if accepted {
-		select {
-		case <-installed:
-		case <-r.Done():
-			return ErrStopped // the files may be in use; the next start discards them
-		}
-	}
-	return r.disk.Discard()
 }

@@ -37,7 +37,8 @@ type Replica struct {
 	failedOnce  sync.Once
 	leaderAlive atomic.Bool // since the last tick
 	verified    atomic.Bool // every table has been read since the start
-	receiving   sync.Mutex  // held while a snapshot is staged
+	receiving   sync.Mutex  // held while a call brings a snapshot
+	arrival     *arrival    // under that
 	stills      struct {
 		sync.Mutex
 		taken uint64
@@ -50,7 +51,10 @@ type Replica struct {
 	links     map[route]*link
 	leader    *leaderInfo
 	growth    growth
-	installed chan struct{} // closed when the staged snapshot is in the database
+	kept      map[string]keptLog            // by reader
+	stateSize uint64                        // the most bytes that a transfer has had
+	snapshots map[string]context.CancelFunc // of the last transfer to each address
+	installed chan struct{}                 // closed when the staged snapshot is in the database
 }
 
 // A leaderInfo says who leads. It is replaced whenever that changes.
@@ -66,7 +70,7 @@ type leaderInfo struct {
 func Start(cfg Config) (*Replica, error) { return start(cfg, cmp.Or(cfg.Files, vfs.Default)) }
 
 func open(cfg Config, fs vfs.FS) (*Replica, error) {
-	r := &Replica{cfg: cfg, fs: fs, failed: make(chan struct{}), links: map[route]*link{}}
+	r := &Replica{cfg: cfg, fs: fs, failed: make(chan struct{}), links: map[route]*link{}, kept: map[string]keptLog{}, snapshots: map[string]context.CancelFunc{}}
 	r.running, r.stop = context.WithCancelCause(context.Background())
 	var saved core.Saved
 	loaded := make(chan error, 1)
@@ -86,7 +90,7 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 	}
 	r.core = core.New(core.Config{
 		Name: cfg.Name, Address: cfg.Address, Seeds: r.cfg.Seeds, KeepLog: r.cfg.KeepLog, MayDemote: r.cfg.MayDemote, MayJoin: r.cfg.MayJoin,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.cfg.Logger,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.cfg.Logger, Readers: r.readers,
 	}, saved)
 	r.growth.log = saved.Log
 	r.setLeader("", 0)

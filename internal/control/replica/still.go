@@ -40,15 +40,6 @@ func (r *Replica) Still() (_ *Still, err error) {
 	return s, nil
 }
 
-// Lend calls hold with a Still of an earlier state, which is older than all others, and returns once all have released it.
-func (r *Replica) Lend(earlier pebble.Reader, index uint64, hold func(*Still)) {
-	released := make(chan struct{})
-	s := &Still{r: r, Term: r.Mark().Term, Committed: index, snapshot: earlier, close: func() { close(released) }}
-	hold(s.Hold())
-	s.Release()
-	<-released
-}
-
 // Hold adds a holder to a Still that has one.
 func (s *Still) Hold() *Still {
 	s.holders.Add(1)

@@ -17,10 +17,8 @@ import (
 )
 
 // Messages go one way, as length-prefixed envelopes in the body of a long POST.
-// A snapshot is one envelope followed by the state.
 const (
 	messagesPath = Path + "v1/messages"
-	snapshotPath = Path + "v1/snapshot"
 
 	// streamLife bounds how long a stream outlives the token that opened it.
 	streamLife = time.Minute
@@ -45,7 +43,7 @@ type link struct {
 // what matters, and bounds the bytes in flight. The caller holds mu.
 func (r *Replica) send(o core.Outgoing) {
 	if o.SnapshotFor != 0 {
-		r.users.Go(func() { r.sendSnapshot(o) })
+		r.startSnapshot(o)
 		return
 	}
 	l := r.links[route{o.Address, o.Bulk}]
@@ -70,7 +68,7 @@ func (r *Replica) serveLink(l *link) {
 		case <-r.running.Done():
 			return
 		case first := <-l.queue:
-			err := r.post(client, l.address, messagesPath, func(ctx context.Context, w io.Writer) error { return l.stream(ctx, first, w) })
+			err := r.post(r.running, client, l.address, messagesPath, func(ctx context.Context, w io.Writer) error { return l.stream(ctx, first, w) })
 			if err == nil {
 				continue
 			}
@@ -114,8 +112,8 @@ func (l *link) stream(ctx context.Context, env *core.Envelope, w io.Writer) erro
 }
 
 // post streams what body writes to a peer, and waits for the peer to have read it all.
-func (r *Replica) post(client *http.Client, address, path string, body func(context.Context, io.Writer) error) error {
-	ctx, cancel := context.WithCancel(r.running)
+func (r *Replica) post(ctx context.Context, client *http.Client, address, path string, body func(context.Context, io.Writer) error) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	source, sink := io.Pipe()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, source)
@@ -172,17 +170,4 @@ func (w watchedWriter) Write(p []byte) (written int, err error) {
 		written += n
 	}
 	return written, err
-}
-
-func (r *Replica) sendSnapshot(o core.Outgoing) {
-	err := r.post(r.cfg.Snapshots, o.Address, snapshotPath, func(_ context.Context, w io.Writer) error {
-		if _, err := protodelim.MarshalTo(w, o.Envelope); err != nil {
-			return err
-		}
-		return r.Export(w)
-	})
-	if err != nil {
-		r.cfg.Logger.Warn("could not send a snapshot", "address", o.Address, "error", err)
-	}
-	r.do(func() { r.core.SnapshotSent(o.SnapshotFor, err == nil) })
 }

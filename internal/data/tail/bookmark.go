@@ -17,7 +17,7 @@ const bookmarkFile = "bookmark"
 func (d *Disk) readBookmark(r io.Reader) error {
 	return eachRecord(r, func(s *api.TailStanding) bool {
 		d.reach(s.Last)
-		d.ledMs, d.kept = s.LedMs, s.Kept
+		d.ledMs = s.LedMs
 		return false
 	})
 }
@@ -38,9 +38,6 @@ func (d *Disk) Led(unixMs int64) {
 	d.writeBookmark()
 }
 
-// NoteKept takes TailAppend.kept, which the next write of the bookmark saves.
-func (d *Disk) NoteKept(p *api.TailPoint) { d.kept = p }
-
 // writeBookmark fails nothing: the entries matter more, and their writes report a bad disk.
 func (d *Disk) writeBookmark() {
 	if d.bookmark == nil {
@@ -50,6 +47,6 @@ func (d *Disk) writeBookmark() {
 		}
 		d.bookmark = f
 	}
-	record, _ := appendRecord(nil, &api.TailStanding{Last: d.reached, LedMs: d.ledMs, Kept: d.kept}) // it has no text
+	record, _ := appendRecord(nil, &api.TailStanding{Last: d.reached, LedMs: d.ledMs}) // it has no text
 	_, _ = d.bookmark.WriteAt(record, 0)
 }

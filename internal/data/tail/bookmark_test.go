@@ -77,13 +77,12 @@ func TestWhatWasNeverAcknowledgedOrIsTakenBackIsNoDamage(t *testing.T) {
 
 func TestAStoreRemembersWhenItWasLedButNotWhatWaitedForItToWake(t *testing.T) {
 	f, c := newFeed(t), new(call)
-	f.NoteKept(f.leader.At(2, 7))
 	for _, ms := range []int64{1000, 2000, 3000, 60_000, 60_001, 60_002} {
 		if c.works(time.UnixMilli(ms)) {
 			f.Led(ms)
 		}
 	}
-	if f.reopen(); f.Standing().LedMs != 3000 || f.Standing().Kept.GetIndex() != 7 {
+	if f.reopen(); f.Standing().LedMs != 3000 {
 		t.Errorf("it stands as %v", f.Standing())
 	}
 }

@@ -1,7 +1,6 @@
 package tail
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +18,6 @@ import (
 const (
 	stateFile   = "state.v1"
 	segmentName = "%016x.v1"
-	incoming    = "incoming"
 
 	segmentSize = 1 << 20
 	// leastEntries is how many bytes of entries may gather behind even the smallest state.
@@ -38,7 +36,6 @@ type Disk struct {
 	bookmark vfs.File
 	reached  *api.TailPoint // the last entry, or a later one that damage has taken
 	ledMs    int64
-	kept     *api.TailPoint
 }
 
 type segment struct {
@@ -136,7 +133,7 @@ func (d *Disk) Close() {
 // Standing describes what is held.
 func (d *Disk) Standing() *api.TailStanding {
 	s := d.chain.Standing()
-	s.LedMs, s.Kept = d.ledMs, d.kept
+	s.LedMs = d.ledMs
 	s.Damaged = d.forgot() || s.Base == nil && (d.stateSize > 0 || slices.ContainsFunc(d.segments, func(s segment) bool { return s.top != nil }))
 	return s
 }
@@ -262,57 +259,6 @@ func (d *Disk) prune() (err error) {
 		return spent
 	})
 	return err
-}
-
-// Receive syncs a state to a file of its own, for Rebase. It uses no Disk, so appends go on meanwhile. Only one may run in a folder.
-func Receive(files vfs.FS, dir string, next func() (*api.TailPart, error)) (head *api.TailStanding, err error) {
-	path := files.PathJoin(dir, incoming)
-	f, err := files.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 1 << 20}) // or the appends' syncs would wait behind all of it
-	defer func() {
-		if err = errors.Join(err, f.Close()); err != nil {
-			err = errors.Join(err, files.Remove(path))
-		}
-	}()
-	for part := new(api.TailPart); !part.End; {
-		if part, err = next(); err != nil {
-			return nil, err
-		}
-		if head == nil {
-			if head = part.Standing; head.GetBase() == nil {
-				return nil, errors.New("a state must begin with its point in the log")
-			}
-		}
-		record, err := appendRecord(nil, part)
-		if err == nil {
-			_, err = f.Write(record)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if err := f.Sync(); err != nil {
-		return nil, err
-	}
-	return head, readBack(files, path)
-}
-
-// readBack fails unless a state is whole, since the last one is about to go.
-func readBack(files vfs.FS, path string) error {
-	f, err := files.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	pebbleio.Uncache(f, 0, 0)
-	whole := false
-	if err := eachRecord(f, func(p *api.TailPart) bool { whole = p.End; return true }); err != nil || !whole {
-		return cmp.Or(err, errDamaged)
-	}
-	return nil
 }
 
 // Rebase puts the state that Receive has synced in the place of the last.

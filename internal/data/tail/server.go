@@ -38,7 +38,6 @@ type Server struct {
 	headroom  atomic.Int64
 	damagedAt atomic.Pointer[time.Time]
 	calls     calls
-	led       atomic.Bool // this process has heard a leader in office
 }
 
 // Mount adds the service to a store, which must also call Run.
@@ -101,7 +100,7 @@ func (s *Server) Look(ctx context.Context, req *api.TailRequest) (standing *api.
 	led := req.GetSettle() && s.calls.settle(ctx)
 	err = s.use(ctx, func(d *Disk) error {
 		standing = s.describe(d.Standing())
-		standing.Led, standing.NowMs, standing.Restarted = led, time.Now().UnixMilli(), !s.led.Load()
+		standing.Led, standing.NowMs = led, time.Now().UnixMilli()
 		if req.GetDenials() {
 			standing.Denials = s.node.Denials()
 		}
@@ -174,12 +173,8 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 			if ack, err = d.Append(batch...); err != nil {
 				return err
 			}
-			if m := batch[len(batch)-1]; m.Committed != nil {
-				d.NoteKept(m.Kept)
-				s.led.Store(true)
-				if at := *call.heard.Load(); call.works(at) {
-					d.Led(at.UnixMilli())
-				}
+			if at := *call.heard.Load(); batch[len(batch)-1].Committed != nil && call.works(at) {
+				d.Led(at.UnixMilli())
 			}
 			disk, err := s.files.GetDiskUsage(s.dir)
 			d.Weigh(ack, int64(disk.AvailBytes), int64(disk.TotalBytes))
@@ -192,6 +187,29 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 		ack.Appends = appends
 		if err := stream.Send(ack); err != nil {
 			return err
+		}
+	}
+}
+
+// Received implements api.TailHandler.
+func (s *Server) Received(ctx context.Context, head *api.TailStanding) (*api.TailPart, error) {
+	unlock, err := lock(ctx, s.receiving)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	pieces, _ := Received(s.files, s.dir, head)
+	return &api.TailPart{Skip: pieces}, nil
+}
+
+// dropAbandoned frees the room of a state whose leader has given it up.
+func (s *Server) dropAbandoned(ctx context.Context) {
+	const abandonedAfter = 10 * time.Minute
+	path := filepath.Join(s.dir, incoming)
+	if unlock, err := lock(ctx, s.receiving); err == nil {
+		defer unlock()
+		if info, err := s.files.Stat(path); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = s.files.Remove(path) // the next state replaces it otherwise
 		}
 	}
 }
@@ -241,8 +259,10 @@ func (s *Server) Run(ctx context.Context) error {
 		if err := s.Verify(ctx); err != nil && ctx.Err() == nil {
 			s.node.Log.Warn("could not read this store's copy of the matchmakers' log", "error", err)
 		}
+		pause := max(leases*s.node.Directory().Lease(), idle*time.Since(began))
+		s.dropAbandoned(ctx)
 		select {
-		case <-time.After(max(leases*s.node.Directory().Lease(), idle*time.Since(began))):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return nil
 		}

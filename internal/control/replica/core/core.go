@@ -43,6 +43,8 @@ type Config struct {
 	Rand    *rand.Rand
 	Logger  *slog.Logger
 
+	// Readers returns how far those have got who follow the log from outside Raft, and the bytes of a state. It may be nil.
+	Readers func() (indexes []uint64, stateSize uint64)
 	// MayDemote reports whether every member, even a silent one, is known to heed a demotion. Release 0.6 does not.
 	MayDemote func() bool
 	// MayJoin reports whether the grid has a matchmaker of that name at that address.

@@ -504,6 +504,8 @@ type Envelope struct {
 	Padding   []byte                 `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`                        // so that a link that loses large packets loses heartbeats too
 	Renounced uint64                 `protobuf:"varint,16,opt,name=renounced,proto3" json:"renounced,omitempty"`                   // the sender vouches for no demotion up to this index
 	InTouch   []uint64               `protobuf:"varint,17,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"` // the voters that hear the sender and have lately probed it, as those do that hear no leader
+	Transfer  uint64                 `protobuf:"fixed64,18,opt,name=transfer,proto3" json:"transfer,omitempty"`                    // of a snapshot: random for each state
+	Offset    int64                  `protobuf:"varint,19,opt,name=offset,proto3" json:"offset,omitempty"`                         // of a snapshot: so many bytes have come before
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -640,6 +642,20 @@ func (x *Envelope) GetInTouch() []uint64 {
 		return x.InTouch
 	}
 	return nil
+}
+
+func (x *Envelope) GetTransfer() uint64 {
+	if x != nil {
+		return x.Transfer
+	}
+	return 0
+}
+
+func (x *Envelope) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -939,7 +955,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\xdd\x03\n" +
+	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\x91\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -956,7 +972,9 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04lost\x18\x0e \x03(\x04R\x04lost\x12\x18\n" +
 	"\apadding\x18\x0f \x01(\fR\apadding\x12\x1c\n" +
 	"\trenounced\x18\x10 \x01(\x04R\trenounced\x12\x19\n" +
-	"\bin_touch\x18\x11 \x03(\x04R\ainTouch\x12\x14\n" +
+	"\bin_touch\x18\x11 \x03(\x04R\ainTouch\x12\x1a\n" +
+	"\btransfer\x18\x12 \x01(\x06R\btransfer\x12\x16\n" +
+	"\x06offset\x18\x13 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +

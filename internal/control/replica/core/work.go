@@ -285,20 +285,28 @@ func (c *Core) Applied(state *Applied, outcomes []Outcome) {
 	c.compact()
 }
 
-// compact keeps between one and two KeepLog of applied entries. A leader keeps
-// up to sixteen for a follower that is catching up, or a snapshot would be out
-// of date by the time it had arrived.
+// compact keeps between one and two KeepLog of applied entries. For a member or a store that is catching up, a leader keeps
+// up to sixteen, and the size of a state on top. A link on which the log grows by more during a state's transfer could never keep up.
 func (c *Core) compact() {
 	keep, size := c.cfg.KeepLog, c.log.bytesTo(c.applied.Position.Index)
 	if size < 2*keep || c.work.snapshot != nil {
 		return
 	}
 	index := c.log.indexAt(size - keep)
-	if c.leader != nil && size < 16*keep {
+	if c.leader != nil {
+		var readers []uint64
+		var stateSize uint64
+		if c.cfg.Readers != nil {
+			readers, stateSize = c.cfg.Readers()
+		}
 		for _, m := range c.applied.Membership.Members {
-			p := c.progress(m.Id)
-			if has := max(p.Match, p.PendingSnapshot); c.active(m.Id) && has >= c.log.baseIndex {
-				index = min(index, has)
+			if p := c.progress(m.Id); c.active(m.Id) {
+				readers = append(readers, max(p.Match, p.PendingSnapshot))
+			}
+		}
+		for _, has := range readers {
+			if has >= c.log.baseIndex && has < index && size-c.log.bytesTo(has) < 15*keep+stateSize {
+				index = has
 			}
 		}
 	}

@@ -140,9 +140,6 @@ func (d *Disk) commit(b *pebble.Batch, state *core.Applied, sync bool) error {
 	if err := d.flush(b, state); err != nil {
 		return err
 	}
-	if err := d.showWrites(b); err != nil {
-		return err
-	}
 	if err := b.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
 		return err
 	}
@@ -152,24 +149,6 @@ func (d *Disk) commit(b *pebble.Batch, state *core.Applied, sync bool) error {
 		}
 	}
 	return nil
-}
-
-// Watch has fn told of each key that Apply writes or deletes from now on. end is nil, unless a span of keys is deleted.
-func (d *Disk) Watch(fn func(key, end []byte)) { d.watcher = fn }
-
-func (d *Disk) showWrites(b *pebble.Batch) error {
-	if d.watcher == nil {
-		return nil
-	}
-	for writes := b.Reader(); ; {
-		kind, key, end, ok, err := writes.Next()
-		if !ok {
-			return err
-		} else if kind != pebble.InternalKeyKindRangeDelete {
-			end = nil
-		}
-		d.watcher(key, end)
-	}
 }
 
 // Adopt puts the state that Stage received into a disk that is no member's, for Apply to go on from.

@@ -66,7 +66,6 @@ type Disk struct {
 	written uint64   // the last link of the writes
 	reached vfs.File // nil until a sole member has written
 
-	watcher func(key, end []byte)
 }
 
 // Open opens or creates the database.
