@@ -149,14 +149,20 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 	return calls.Wait()
 }
 
+func lookAt(ctx context.Context, store api.TailClient, name string, denials bool) (*api.TailStanding, error) {
+	standing, err := store.Look(ctx, &api.TailRequest{Denials: denials})
+	if err == nil && standing.Name != name {
+		return nil, fmt.Errorf("%s answers at its address", standing.Name)
+	}
+	return standing, err
+}
+
 // look returns the store's standing, if it has nothing against this leader.
 func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
 	asked := time.Now()
-	standing, err := f.looks.Look(ctx, &api.TailRequest{Denials: f.Machine.Ledger().GetSuccession() != nil})
+	standing, err := lookAt(ctx, f.looks, f.name, f.Machine.Ledger().GetSuccession() != nil)
 	if err != nil {
 		return nil, err
-	} else if standing.Name != f.name {
-		return nil, fmt.Errorf("%s answers at its address", standing.Name)
 	}
 	committed, err := f.Log.Committed(f.office.self.Term)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/replica/core"
 )
 
 // keepers is how many stores are sent the entries. Any two will do, so one that is slow costs nothing.
@@ -34,8 +35,10 @@ type office struct {
 	// small says that the group has one or two voters now, and doubted that it had when this leader's process started.
 	// All its disks may then be old, and only the stores can tell.
 	small, doubted bool
-	began          uint64 // an entry of this leader's term
-	held           uint64 // how far the log is confirmed
+	// unproven says that this leader's era began on the stores' word, and that no leader of it is known to have claimed them.
+	unproven bool
+	began    uint64 // an entry of this leader's term
+	held     uint64 // how far the log is confirmed
 }
 
 type store struct {
@@ -59,7 +62,7 @@ type store struct {
 }
 
 func newOffice(self *api.TailPoint, ledger *Ledger, doubted bool) *office {
-	return &office{self: self, ledger: ledger, doubted: doubted, small: doubted, stores: map[string]*store{}}
+	return &office{self: self, ledger: ledger, doubted: doubted, small: doubted, unproven: core.Era(self.Term) > 0, stores: map[string]*store{}}
 }
 
 // list takes the stores of a directory, which the log has by an index. What was known of one holds only while it keeps its address.
@@ -119,6 +122,9 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 		return errOtherLeader
 	}
 	o.store(name).approved, o.store(name).hasLog = true, s.Base != nil
+	if s.Committed.CompareGroup(o.self) == 0 && core.Era(s.Committed.GetTerm()) == core.Era(o.self.Term) { // which only a leader in office sends
+		o.unproven = false
+	}
 	if s.Damaged {
 		o.store(name).owed = committed
 	}
@@ -142,7 +148,9 @@ func (o *office) consent(passes func(*store) bool) bool {
 }
 
 // inDoubt reports whether this leader may lack an entry that only the stores which fail a test know of.
-func (o *office) inDoubt(passes func(*store) bool) bool { return o.doubted && o.couldHide(passes) }
+func (o *office) inDoubt(passes func(*store) bool) bool {
+	return (o.doubted || o.unproven) && o.couldHide(passes)
+}
 
 // couldHide reports whether the stores that fail a test could have confirmed an entry. Those that are not on this leader's roster may be on a later one.
 func (o *office) couldHide(passes func(*store) bool) bool {

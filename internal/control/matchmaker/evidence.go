@@ -47,8 +47,6 @@ func (o *overview) gather(ctx context.Context, nodes []*api.NodeState, r reading
 			}
 		case n.Node.Role == api.Role_ROLE_MATCHMAKER && n.Node.Name != o.node.Name && votes(o.log.Status(), n.Node.Name):
 			calls.Go(func() { reasons[i] = o.whyNoVote(asking, n.Node) })
-		case n.Node.Role == api.Role_ROLE_MATCHMAKER && slices.ContainsFunc(o.log.Status().Members, func(m replica.Member) bool { return m.Name == n.Node.Name && m.Demoted }):
-			reasons[i] = "it has long been silent, and is demoted until it returns"
 		case n.Node.Role == api.Role_ROLE_MATCHMAKER && n.Node.Name != o.node.Name:
 			reasons[i] = "it is down or behind"
 			if n.Up { // it still reports, perhaps the cause

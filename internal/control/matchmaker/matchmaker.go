@@ -61,7 +61,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		return append(n.MatchmakerAddresses(), m.tail.Ledger().GetSuccession().GetMatchmakers()...)
 	}
 	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
-	cfg.MayDemote = func() bool { return m.registry.State().AllReported(queue.Oldest) }
 	cfg.MayJoin = func(name, address string) bool { return m.registry.State().ListsMatchmaker(name, address) }
 	failed := func(err error) error {
 		if replica.Curable(err) {
@@ -136,6 +135,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
 	return n.Serve(serving, web.Mount(n), link.review,
+		func(ctx context.Context) error { log.Consult(ctx, tail.Testify); return nil },
 		func(ctx context.Context) error {
 			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers.votes, peers.entries, forward.transport)
 			return nil

@@ -11,7 +11,7 @@ import (
 // noLeader says whom an election lacks, as far as this member knows, and what an admin can do.
 func noLeader(s replica.Status) error {
 	var missing, names []string
-	voters, answering, demoted, emptied, restarted := 0, 0, 0, 0, false
+	voters, answering, emptied, restarted := 0, 0, 0, false
 	for _, m := range s.Members {
 		if m.Voter {
 			voters++
@@ -23,9 +23,6 @@ func noLeader(s replica.Status) error {
 			answering++
 			if m.Empty {
 				emptied++
-			}
-			if m.Demoted {
-				demoted++
 			}
 			restarted = restarted || m.Behind
 		}
@@ -43,13 +40,9 @@ func noLeader(s replica.Status) error {
 	case 2*answering <= voters:
 		return fmt.Errorf("%s: it takes %d of the %d to elect one, and there is no answer from %s. An admin must start what is missing "+
 			"(`tess admin quorum` shows each) or, if those disks are gone, restore a backup with `tess admin restore`", none, voters/2+1, voters, silent)
-	case restarted, demoted > 0 && answering-demoted < 2:
-		why := "after a restart they wait to hear from all"
-		if !restarted {
-			why = "it takes two that have stayed to take back those that were demoted for their silence"
-		}
-		return fmt.Errorf("%s: %s, and there is no answer from %s. An admin must start what is missing "+
-			"or, if it will not come back, run `tess admin quorum lost %s`", none, why, silent, strings.Join(names, "` and `tess admin quorum lost "))
+	case restarted:
+		return fmt.Errorf("%s: after a restart they wait to hear from all, or from the stores, and there is no answer from %s. An admin must start what is missing "+
+			"or, if it will not come back, run `tess admin quorum lost %s`", none, silent, strings.Join(names, "` and `tess admin quorum lost "))
 	}
 	return fmt.Errorf("%s at the moment, and there is no answer from %s; an admin can see more with `tess admin quorum`", none, silent)
 }

@@ -87,9 +87,6 @@ type Config struct {
 	// VerifyEvery returns the least time between two readings of every table. Nil means a minute.
 	VerifyEvery func() time.Duration
 
-	// MayDemote reports whether all members know of demotions. Like Seeds, it must neither block nor call the Replica. Nil means that they do.
-	MayDemote func() bool
-
 	// MayJoin reports whether a process may be admitted, or take a member's place. It is called as Seeds is. Nil means that any may.
 	MayJoin func(name, address string) bool
 
@@ -106,9 +103,6 @@ func (c Config) withDefaults() Config {
 	}
 	if c.MayJoin == nil {
 		c.MayJoin = func(string, string) bool { return true }
-	}
-	if c.MayDemote == nil {
-		c.MayDemote = func() bool { return true }
 	}
 	if c.Seeds == nil {
 		c.Seeds = func() []string { return nil }

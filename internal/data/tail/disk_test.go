@@ -214,10 +214,10 @@ func (s spoiler) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) 
 	return spoiledFile{f}, err
 }
 
-func (f spoiledFile) Write(p []byte) (int, error) {
+func (f spoiledFile) WriteAt(p []byte, at int64) (int, error) {
 	spoiled := slices.Clone(p)
 	spoiled[len(p)-1] ^= 1
-	return f.File.Write(spoiled)
+	return f.File.WriteAt(spoiled, at)
 }
 
 func TestAStateThatDoesNotReadBackReplacesNone(t *testing.T) {

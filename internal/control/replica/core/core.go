@@ -6,7 +6,7 @@
 // On top of etcd's Raft it adds batching, membership by name, and the recovery that
 // makes it safe for a member to return with an old or empty disk (recovery.go),
 // to have a disk from before the others joined (history.go), or to run twice (moves.go).
-// Recovery does without members that have long been silent (demotion.go).
+// A majority does without the silent members on the stores' word (testimony.go).
 package core
 
 import (
@@ -45,8 +45,6 @@ type Config struct {
 
 	// Readers returns how far those have got who follow the log from outside Raft, and the bytes of a state. It may be nil.
 	Readers func() (indexes []uint64, stateSize uint64)
-	// MayDemote reports whether every member, even a silent one, is known to heed a demotion. Release 0.6 does not.
-	MayDemote func() bool
 	// MayJoin reports whether the grid has a matchmaker of that name at that address.
 	MayJoin func(name, address string) bool
 
@@ -82,6 +80,7 @@ type Core struct {
 	ballot  *Ballot     // the newest handed to the disk; replaced, never changed
 	applied *Applied    // likewise never changed
 	known   *Membership // the newest committed one seen here or reported by a peer
+	settled *Position   // the last entry that is known to be committed
 	log     *Log
 	peers   map[uint64]*peer
 	callers map[string]caller // of the last election timeout, by address
@@ -101,7 +100,7 @@ type Core struct {
 
 	grants   []grant // oldest first
 	yielding yielding
-	borrowed borrowedVote
+	hearing  hearing
 	recovery recovery
 	work     work
 	leader   *leadership // nil unless this member leads and has applied its term's first entry
@@ -118,6 +117,8 @@ func New(cfg Config, saved Saved) *Core {
 		callers: map[string]caller{}, claims: map[uint64]string{}, lost: saved.Ballot.GetLost(), outdated: saved.Outdated,
 	}
 	c.work.last, c.work.lastChange = c.log.last(), c.log.lastChange
+	c.hearing.asked = map[uint64]bool{}
+	c.noteSettled()
 	c.startRecovery()
 	return c
 }
@@ -182,7 +183,7 @@ func (c *Core) NoteLeaderAlive() {
 
 func (c *Core) campaign() {
 	c.countdown = ElectionTicks/4 + c.cfg.Rand.IntN(ElectionTicks)
-	if c.behind() || !c.applied.GetMembership().isVoter(c.id()) || !c.mayStand() {
+	if c.behind() || !c.applied.GetMembership().isVoter(c.id()) {
 		return
 	}
 	if !c.lagging() || c.silence > 2*ElectionTicks || c.alone() {

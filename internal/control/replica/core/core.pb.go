@@ -203,7 +203,7 @@ type Member struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // unique within a Membership
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Voter         bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
-	Demoted       bool                   `protobuf:"varint,5,opt,name=demoted,proto3" json:"demoted,omitempty"` // it has long been silent; any later change ends this
+	Demoted       bool                   `protobuf:"varint,5,opt,name=demoted,proto3" json:"demoted,omitempty"` // only release 0.8 sets and heeds this; any later change ends it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,23 +494,23 @@ type Envelope struct {
 	From      uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Address   string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Clock     int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`                            // the sender's, in Unix nanoseconds
-	Behind    bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`                          // the sender does not vote freely yet
-	Lagging   bool                   `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`                       // the sender has much of its log still to apply
-	DiskTicks uint64                 `protobuf:"varint,11,opt,name=disk_ticks,json=diskTicks,proto3" json:"disk_ticks,omitempty"`  // how long the sender's next write may take
-	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                             // the sender leads, and has not heard a majority for an election timeout
-	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                         // the sender claims a new address before it takes part from there, which release 0.5 does not
-	Lost      []uint64               `protobuf:"varint,14,rep,packed,name=lost,proto3" json:"lost,omitempty"`                      // as in Ballot
-	Padding   []byte                 `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`                        // so that a link that loses large packets loses heartbeats too
-	Renounced uint64                 `protobuf:"varint,16,opt,name=renounced,proto3" json:"renounced,omitempty"`                   // the sender vouches for no demotion up to this index
-	InTouch   []uint64               `protobuf:"varint,17,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"` // the voters that hear the sender and have lately probed it, as those do that hear no leader
-	Transfer  uint64                 `protobuf:"fixed64,18,opt,name=transfer,proto3" json:"transfer,omitempty"`                    // of a snapshot: random for each state
-	Offset    int64                  `protobuf:"varint,19,opt,name=offset,proto3" json:"offset,omitempty"`                         // of a snapshot: so many bytes have come before
+	Clock     int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`                           // the sender's, in Unix nanoseconds
+	Behind    bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`                         // the sender does not vote freely yet
+	Lagging   bool                   `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`                      // the sender has much of its log still to apply
+	DiskTicks uint64                 `protobuf:"varint,11,opt,name=disk_ticks,json=diskTicks,proto3" json:"disk_ticks,omitempty"` // how long the sender's next write may take
+	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                            // the sender leads, and has not heard a majority for an election timeout
+	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                        // the sender claims a new address before it takes part from there, which release 0.5 does not
+	Lost      []uint64               `protobuf:"varint,14,rep,packed,name=lost,proto3" json:"lost,omitempty"`                     // as in Ballot
+	Padding   []byte                 `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`                       // so that a link that loses large packets loses heartbeats too
+	Transfer  uint64                 `protobuf:"fixed64,18,opt,name=transfer,proto3" json:"transfer,omitempty"`                   // of a snapshot: random for each state
+	Offset    int64                  `protobuf:"varint,19,opt,name=offset,proto3" json:"offset,omitempty"`                        // of a snapshot: so many bytes have come before
+	Settled   *Position              `protobuf:"bytes,20,opt,name=settled,proto3" json:"settled,omitempty"`                       // the last entry that the sender knows to be committed
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
 	//	*Envelope_Probe
 	//	*Envelope_Report
+	//	*Envelope_Diverged
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -630,20 +630,6 @@ func (x *Envelope) GetPadding() []byte {
 	return nil
 }
 
-func (x *Envelope) GetRenounced() uint64 {
-	if x != nil {
-		return x.Renounced
-	}
-	return 0
-}
-
-func (x *Envelope) GetInTouch() []uint64 {
-	if x != nil {
-		return x.InTouch
-	}
-	return nil
-}
-
 func (x *Envelope) GetTransfer() uint64 {
 	if x != nil {
 		return x.Transfer
@@ -656,6 +642,13 @@ func (x *Envelope) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *Envelope) GetSettled() *Position {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -692,6 +685,15 @@ func (x *Envelope) GetReport() *Report {
 	return nil
 }
 
+func (x *Envelope) GetDiverged() *Position {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Diverged); ok {
+			return x.Diverged
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -708,11 +710,17 @@ type Envelope_Report struct {
 	Report *Report `protobuf:"bytes,9,opt,name=report,proto3,oneof"`
 }
 
+type Envelope_Diverged struct {
+	Diverged *Position `protobuf:"bytes,21,opt,name=diverged,proto3,oneof"` // the receiver's settled, which the leader lacks
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_Report) isEnvelope_Body() {}
+
+func (*Envelope_Diverged) isEnvelope_Body() {}
 
 // Probe asks for a Report.
 type Probe struct {
@@ -721,7 +729,7 @@ type Probe struct {
 	Join          uint64                 `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"`            // if not 0, the leader is asked to admit the sender under this new id
 	Membership    *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"` // the newest that the sender knows
 	Claim         bool                   `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`          // the sender asks that its id be listened to at its address from now on
-	Hears         []uint64               `protobuf:"varint,5,rep,packed,name=hears,proto3" json:"hears,omitempty"`   // the voters that the sender has lately heard
+	Asks          uint64                 `protobuf:"varint,6,opt,name=asks,proto3" json:"asks,omitempty"`            // the sender's life, if it needs a Testimony
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,11 +792,11 @@ func (x *Probe) GetClaim() bool {
 	return false
 }
 
-func (x *Probe) GetHears() []uint64 {
+func (x *Probe) GetAsks() uint64 {
 	if x != nil {
-		return x.Hears
+		return x.Asks
 	}
-	return nil
+	return 0
 }
 
 type Report struct {
@@ -803,7 +811,7 @@ type Report struct {
 	Seat          string                 `protobuf:"bytes,8,opt,name=seat,proto3" json:"seat,omitempty"`                                                                                // the address at which it listens to the id that asked
 	Claims        map[uint64]string      `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the addresses that it has granted to ids, and that are not logged yet
 	Elsewhere     []string               `protobuf:"bytes,10,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`                                                                     // addresses, other than the logged ones, from which members have lately called it
-	Vouches       bool                   `protobuf:"varint,11,opt,name=vouches,proto3" json:"vouches,omitempty"`                                                                        // it has forgotten nothing, and holds no change past that membership
+	Testimony     *Testimony             `protobuf:"bytes,12,opt,name=testimony,proto3" json:"testimony,omitempty"`                                                                     // that the stores have given since the prober asked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,11 +916,64 @@ func (x *Report) GetElsewhere() []string {
 	return nil
 }
 
-func (x *Report) GetVouches() bool {
+func (x *Report) GetTestimony() *Testimony {
 	if x != nil {
-		return x.Vouches
+		return x.Testimony
 	}
-	return false
+	return nil
+}
+
+// Testimony is the stores' word.
+type Testimony struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`          // the highest of any leader that has claimed one
+	Committed     *Position              `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"` // the furthest that any has been told of
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Testimony) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Testimony) GetCommitted() *Position {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
 }
 
 var File_internal_control_replica_core_core_proto protoreflect.FileDescriptor
@@ -955,7 +1016,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\x91\x04\n" +
+	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\xd2\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -970,23 +1031,23 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04deaf\x18\f \x01(\bR\x04deaf\x12\x16\n" +
 	"\x06seated\x18\r \x01(\bR\x06seated\x12\x12\n" +
 	"\x04lost\x18\x0e \x03(\x04R\x04lost\x12\x18\n" +
-	"\apadding\x18\x0f \x01(\fR\apadding\x12\x1c\n" +
-	"\trenounced\x18\x10 \x01(\x04R\trenounced\x12\x19\n" +
-	"\bin_touch\x18\x11 \x03(\x04R\ainTouch\x12\x1a\n" +
+	"\apadding\x18\x0f \x01(\fR\apadding\x12\x1a\n" +
 	"\btransfer\x18\x12 \x01(\x06R\btransfer\x12\x16\n" +
-	"\x06offset\x18\x13 \x01(\x03R\x06offset\x12\x14\n" +
+	"\x06offset\x18\x13 \x01(\x03R\x06offset\x123\n" +
+	"\asettled\x18\x14 \x01(\v2\x19.tess.replica.v1.PositionR\asettled\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
-	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\x9a\x01\n" +
+	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06report\x127\n" +
+	"\bdiverged\x18\x15 \x01(\v2\x19.tess.replica.v1.PositionH\x00R\bdivergedB\x06\n" +
+	"\x04bodyJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\x9e\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04join\x18\x02 \x01(\x04R\x04join\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.tess.replica.v1.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\x12\x14\n" +
-	"\x05hears\x18\x05 \x03(\x04R\x05hears\"\xa9\x03\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\x12\x12\n" +
+	"\x04asks\x18\x06 \x01(\x04R\x04asksJ\x04\b\x05\x10\x06\"\xcf\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x12\n" +
@@ -1001,11 +1062,14 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04seat\x18\b \x01(\tR\x04seat\x12;\n" +
 	"\x06claims\x18\t \x03(\v2#.tess.replica.v1.Report.ClaimsEntryR\x06claims\x12\x1c\n" +
 	"\telsewhere\x18\n" +
-	" \x03(\tR\telsewhere\x12\x18\n" +
-	"\avouches\x18\v \x01(\bR\avouches\x1a9\n" +
+	" \x03(\tR\telsewhere\x128\n" +
+	"\ttestimony\x18\f \x01(\v2\x1a.tess.replica.v1.TestimonyR\ttestimony\x1a9\n" +
 	"\vClaimsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B0Z.example.org/tess/internal/control/replica/coreb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\v\x10\f\"X\n" +
+	"\tTestimony\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x127\n" +
+	"\tcommitted\x18\x02 \x01(\v2\x19.tess.replica.v1.PositionR\tcommittedB0Z.example.org/tess/internal/control/replica/coreb\x06proto3"
 
 var (
 	file_internal_control_replica_core_core_proto_rawDescOnce sync.Once
@@ -1019,7 +1083,7 @@ func file_internal_control_replica_core_core_proto_rawDescGZIP() []byte {
 	return file_internal_control_replica_core_core_proto_rawDescData
 }
 
-var file_internal_control_replica_core_core_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_control_replica_core_core_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_control_replica_core_core_proto_goTypes = []any{
 	(*Batch)(nil),      // 0: tess.replica.v1.Batch
 	(*Command)(nil),    // 1: tess.replica.v1.Command
@@ -1031,7 +1095,8 @@ var file_internal_control_replica_core_core_proto_goTypes = []any{
 	(*Envelope)(nil),   // 7: tess.replica.v1.Envelope
 	(*Probe)(nil),      // 8: tess.replica.v1.Probe
 	(*Report)(nil),     // 9: tess.replica.v1.Report
-	nil,                // 10: tess.replica.v1.Report.ClaimsEntry
+	(*Testimony)(nil),  // 10: tess.replica.v1.Testimony
+	nil,                // 11: tess.replica.v1.Report.ClaimsEntry
 }
 var file_internal_control_replica_core_core_proto_depIdxs = []int32{
 	1,  // 0: tess.replica.v1.Batch.commands:type_name -> tess.replica.v1.Command
@@ -1039,17 +1104,21 @@ var file_internal_control_replica_core_core_proto_depIdxs = []int32{
 	3,  // 2: tess.replica.v1.Membership.members:type_name -> tess.replica.v1.Member
 	2,  // 3: tess.replica.v1.Applied.position:type_name -> tess.replica.v1.Position
 	4,  // 4: tess.replica.v1.Applied.membership:type_name -> tess.replica.v1.Membership
-	8,  // 5: tess.replica.v1.Envelope.probe:type_name -> tess.replica.v1.Probe
-	9,  // 6: tess.replica.v1.Envelope.report:type_name -> tess.replica.v1.Report
-	4,  // 7: tess.replica.v1.Probe.membership:type_name -> tess.replica.v1.Membership
-	2,  // 8: tess.replica.v1.Report.last:type_name -> tess.replica.v1.Position
-	4,  // 9: tess.replica.v1.Report.membership:type_name -> tess.replica.v1.Membership
-	10, // 10: tess.replica.v1.Report.claims:type_name -> tess.replica.v1.Report.ClaimsEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 5: tess.replica.v1.Envelope.settled:type_name -> tess.replica.v1.Position
+	8,  // 6: tess.replica.v1.Envelope.probe:type_name -> tess.replica.v1.Probe
+	9,  // 7: tess.replica.v1.Envelope.report:type_name -> tess.replica.v1.Report
+	2,  // 8: tess.replica.v1.Envelope.diverged:type_name -> tess.replica.v1.Position
+	4,  // 9: tess.replica.v1.Probe.membership:type_name -> tess.replica.v1.Membership
+	2,  // 10: tess.replica.v1.Report.last:type_name -> tess.replica.v1.Position
+	4,  // 11: tess.replica.v1.Report.membership:type_name -> tess.replica.v1.Membership
+	11, // 12: tess.replica.v1.Report.claims:type_name -> tess.replica.v1.Report.ClaimsEntry
+	10, // 13: tess.replica.v1.Report.testimony:type_name -> tess.replica.v1.Testimony
+	2,  // 14: tess.replica.v1.Testimony.committed:type_name -> tess.replica.v1.Position
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_replica_core_core_proto_init() }
@@ -1061,6 +1130,7 @@ func file_internal_control_replica_core_core_proto_init() {
 		(*Envelope_Raft)(nil),
 		(*Envelope_Probe)(nil),
 		(*Envelope_Report)(nil),
+		(*Envelope_Diverged)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1068,7 +1138,7 @@ func file_internal_control_replica_core_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_replica_core_core_proto_rawDesc), len(file_internal_control_replica_core_core_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,6 +85,7 @@ func (c *Core) noteNewer() {
 		c.outdated, c.applied, c.ballot = false, nil, &Ballot{}
 		c.log.Reset(nil)
 		c.work.last, c.work.lastChange = c.log.last(), 0
+		c.noteSettled()
 	case c.alone() || c.indispensable():
 		c.Outdate("the other matchmakers have changed since")
 	}

@@ -31,6 +31,8 @@ type leadership struct {
 	term   uint64
 	first  uint64 // the index of its first entry
 	serial uint64
+	// confirmed says that the stores have taken its log.
+	confirmed bool
 
 	queued  []Proposal // not yet in the log
 	logged  []logged   // in log order
@@ -41,7 +43,6 @@ type leadership struct {
 
 	joins    map[string]join // by name
 	removals []removal
-	heardOf  map[uint64]uint64 // by id, the last tick at which another member was in touch with it
 
 	// Until this tick it logs nothing, and tries to hand over to a member that is not shunned.
 	leavingUntil uint64
@@ -66,7 +67,7 @@ type read struct {
 func (c *Core) beginLeading() {
 	commit := c.ballot.Commit
 	c.leader = &leadership{
-		term: c.ballot.Term, first: c.applied.Position.Index, joins: map[string]join{}, heardOf: map[uint64]uint64{},
+		term: c.ballot.Term, first: c.applied.Position.Index, joins: map[string]join{},
 		tickCommit: commit, recentCommit: commit, oldCommit: commit,
 	}
 	c.cfg.Logger.Info("leading the matchmakers", "term", c.ballot.Term)
@@ -141,7 +142,7 @@ func (c *Core) StepAside(avoid ...string) bool {
 func (c *Core) handOver(atLeast uint64, avoid ...string) bool {
 	var successor uint64
 	for _, m := range c.applied.Membership.Members {
-		if match := c.progress(m.Id).Match; m.Id != c.id() && c.stays(m) && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast && !slices.Contains(avoid, m.Name) {
+		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast && !slices.Contains(avoid, m.Name) {
 			successor, atLeast = m.Id, match+1
 		}
 	}

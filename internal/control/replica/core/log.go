@@ -23,7 +23,6 @@ type Log struct {
 	uncachedTo uint64
 	lastChange uint64
 	removals   map[uint64]uint64 // the indexes of those that leave an even number of voters, by the id removed
-	demotions  map[uint64]uint64 // the index of the newest change that demotes an id
 }
 
 type slot struct {
@@ -41,24 +40,20 @@ func NewLog(base *Position, read func(lo, hi uint64) ([]*pb.Entry, error)) *Log 
 
 // Reset forgets every entry, and continues after base.
 func (l *Log) Reset(base *Position) {
-	*l = Log{read: l.read, base: slot{term: base.GetTerm()}, baseIndex: base.GetIndex(), removals: map[uint64]uint64{}, demotions: map[uint64]uint64{}}
+	*l = Log{read: l.read, base: slot{term: base.GetTerm()}, baseIndex: base.GetIndex(), removals: map[uint64]uint64{}}
 }
 
 // Append adds e, dropping any entries from its index on.
 func (l *Log) Append(e *pb.Entry) {
 	index := e.GetIndex()
 	if index <= l.lastIndex() {
-		dropped := func(_, at uint64) bool { return at >= index }
-		maps.DeleteFunc(l.removals, dropped)
-		maps.DeleteFunc(l.demotions, dropped)
+		maps.DeleteFunc(l.removals, func(_, at uint64) bool { return at >= index })
 	}
 	l.slots = l.slots[:index-l.baseIndex-1]
 	end := l.at(index-1).end + entryOverhead + uint64(len(e.GetData()))
 	l.slots = append(l.slots, slot{term: e.GetTerm(), end: end, entry: e})
 	if e.GetType() == pb.EntryConfChange {
 		l.lastChange = index
-		next, _ := MembershipAfter(e) // applying the entry reports one that does not decode
-		l.noteDemotions(next, index)
 		if id, ok := leavesEven(e); ok {
 			l.removals[id] = index
 		} else {
@@ -69,14 +64,6 @@ func (l *Log) Append(e *pb.Entry) {
 	for end-l.at(l.uncachedTo).end > cachedBytes {
 		l.uncachedTo++
 		l.at(l.uncachedTo).entry = nil
-	}
-}
-
-func (l *Log) noteDemotions(next *Membership, index uint64) {
-	for _, m := range next.GetMembers() {
-		if m.Demoted {
-			l.demotions[m.Id] = index
-		}
 	}
 }
 

@@ -51,7 +51,10 @@ func (m *Membership) confState() *pb.ConfState {
 
 // with returns a copy of m in which name stands for member, or for nobody if that is nil. Nobody is demoted in it.
 func (m *Membership) with(name string, member *Member) *Membership {
-	next := m.demoting(nobody)
+	next := proto.CloneOf(m)
+	for _, x := range next.Members {
+		x.Demoted = false
+	}
 	next.Members = slices.DeleteFunc(next.Members, func(x *Member) bool { return x.Name == name })
 	next.Removed = slices.DeleteFunc(next.Removed, func(x string) bool { return x == name })
 	if member != nil {
@@ -159,8 +162,8 @@ func leavesEven(e *pb.Entry) (id uint64, ok bool) {
 // reconfigure proposes the next change of membership, if one is due. Changes are
 // made one at a time, each from the applied membership.
 func (c *Core) reconfigure() {
-	if c.work.lastChange <= c.applied.Position.Index && !c.takeBack() && !c.removeOne() && !c.admitOne() && !c.promoteOne() {
-		c.demote()
+	if c.work.lastChange <= c.applied.Position.Index && !c.removeOne() && !c.admitOne() {
+		c.promoteOne()
 	}
 }
 
@@ -212,8 +215,8 @@ func (c *Core) admitOne() bool {
 	return false
 }
 
-// promoteOne makes a voter of a learner that has caught up, or logs a member's new address.
-func (c *Core) promoteOne() bool {
+// promoteOne makes a voter of a learner that has caught up, logs a member's new address, or ends a demotion by release 0.8.
+func (c *Core) promoteOne() {
 	members := c.applied.Membership
 	for _, m := range members.Members {
 		address := c.addressOf(m.Id)
@@ -223,13 +226,13 @@ func (c *Core) promoteOne() bool {
 		kind := pb.ConfChangeUpdateNode
 		if !m.Voter && c.caughtUp(m.Id, max(c.leader.tickCommit, members.Since.Index)) {
 			kind = pb.ConfChangeAddNode
-		} else if address == m.Address {
+		} else if address == m.Address && !m.Demoted {
 			continue
 		}
 		next := &Member{Id: m.Id, Name: m.Name, Address: address, Voter: m.Voter || kind == pb.ConfChangeAddNode}
-		return c.change(kind, next, members.with(m.Name, next))
+		c.change(kind, next, members.with(m.Name, next))
+		return
 	}
-	return false
 }
 
 func (c *Core) caughtUp(id, index uint64) bool {

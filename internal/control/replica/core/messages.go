@@ -27,11 +27,9 @@ type peer struct {
 	behind    bool
 	lagging   bool
 	diskTicks uint64
-	renounced uint64
 	contacted uint64 // tick of the last message of any kind
 	padAt     uint64 // tick from which the next heartbeat or reply to it is padded
 	active    uint64 // tick until which its last Raft message counts as recent
-	inTouch   uint64 // tick until which it is known to hear this member, and to be fit to vote
 }
 
 // Receive handles a peer's message.
@@ -44,6 +42,9 @@ func (c *Core) Receive(env *Envelope) {
 		return
 	}
 	delete(c.recovery.atWork, env.Address)
+	if c.shunsDiverged(env) {
+		return
+	}
 	if c.learn(env.GetProbe().GetMembership()); c.err != nil {
 		return
 	}
@@ -53,9 +54,6 @@ func (c *Core) Receive(env *Envelope) {
 	if stranger && env.GetReport() == nil && !c.recovery.pending && c.ticks != c.recovery.probed {
 		c.probe()
 	}
-	if !stranger {
-		hearsay{c}.note(p, env)
-	}
 	switch body := env.Body.(type) {
 	case *Envelope_Probe:
 		c.answerProbe(env)
@@ -63,6 +61,8 @@ func (c *Core) Receive(env *Envelope) {
 		c.noteRestart(env)
 	case *Envelope_Report:
 		c.receiveReport(env)
+	case *Envelope_Diverged:
+		c.receiveDiverged(body.Diverged)
 	case *Envelope_Raft:
 		if stranger || c.outdated {
 			return
@@ -93,7 +93,7 @@ func (c *Core) hear(env *Envelope) *peer {
 		c.peers[env.From] = p
 	}
 	p.address, p.clock, p.contacted = env.Address, env.Clock, c.ticks
-	p.behind, p.lagging, p.diskTicks, p.renounced = env.Behind, env.Lagging, env.DiskTicks, env.Renounced
+	p.behind, p.lagging, p.diskTicks = env.Behind, env.Lagging, env.DiskTicks
 	return p
 }
 
@@ -198,7 +198,7 @@ func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
 		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Seated: true, Lost: c.lost,
-		Renounced: c.recovery.renounced, InTouch: hearsay{c}.inTouch(), Body: body,
+		Settled: c.settled, Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }
@@ -209,8 +209,6 @@ func (c *Core) sendRaft(m *pb.Message) {
 		return
 	}
 	switch m.GetType() {
-	case pb.MsgApp:
-		c.withhold(m)
 	case pb.MsgSnap:
 		o.SnapshotFor = m.GetTo()
 	case pb.MsgVoteResp:

@@ -24,7 +24,8 @@ import (
 //
 // Or the others, being a quorum without it, replace it with a learner under a new
 // id. To Raft the old id is then a member that crashed for good. Empty disks
-// always go this way; others do when some member is not answering.
+// always go this way; others do when some member is not answering. If too few
+// are left for that, the stores answer for the silent ones (testimony.go).
 type recovery struct {
 	pending bool
 	floor   *Position // nil once the log has reached it
@@ -38,8 +39,9 @@ type recovery struct {
 	incarnations map[string]uint64 // of the last complete round
 	lost         map[string]bool   // names that an operator told this run not to wait for
 
-	vouched   bool   // it has done without demoted members' reports
-	renounced uint64 // if not, the newest change that any member then held
+	reportedAt map[string]uint64 // by name, the tick of its last report
+	testimony  *Testimony
+	outrun     bool // the stores know of an entry that no member which answers has
 
 	seeds     map[string]bool // addresses that have neither answered nor refused
 	foreigner string          // a member of another group that answered
@@ -62,7 +64,7 @@ type report struct {
 }
 
 func (c *Core) startRecovery() {
-	c.recovery = recovery{pending: true, lost: map[string]bool{}, seeds: map[string]bool{}, atWork: map[string]bool{}}
+	c.recovery = recovery{pending: true, lost: map[string]bool{}, reportedAt: map[string]uint64{}, seeds: map[string]bool{}, atWork: map[string]bool{}}
 	c.recovery.spare = c.newID()
 	for _, address := range c.cfg.Seeds() {
 		if address != c.cfg.Address {
@@ -122,7 +124,10 @@ func (c *Core) tickRecovery() {
 func (c *Core) probe() {
 	g := &c.recovery
 	g.probed = c.ticks
-	p := &Probe{Round: g.round, Membership: c.known, Hears: hearsay{c}.hears()}
+	p := &Probe{Round: g.round, Membership: c.known}
+	if c.needsTestimony() {
+		p.Asks = c.incarnation
+	}
 	switch {
 	case c.outdated || !g.reached:
 	case c.leftBehind():
@@ -166,11 +171,15 @@ func (c *Core) answerProbe(env *Envelope) {
 	if c.leftBehind() || c.ticks < c.recovery.twin.until {
 		return // the report would be taken for that of the other copy
 	}
+	asks := env.GetProbe().Asks
+	if asks != 0 && c.applied != nil {
+		c.hearing.asked[asks] = true
+	}
 	c.send(Outgoing{Address: env.Address}, &Envelope_Report{&Report{
 		Round: env.GetProbe().Round, Life: c.incarnation, Term: c.ballot.GetTerm(),
 		Last: c.work.last, LastChange: c.work.lastChange, Membership: c.known,
 		Led: c.lead != raft.None, Seat: c.seatOf(env.From), Claims: maps.Clone(c.claims), Elsewhere: c.elsewhere(),
-		Vouches: c.vouches(),
+		Testimony: c.testimonyFor(asks),
 	}})
 }
 
@@ -190,7 +199,8 @@ func (c *Core) receiveReport(env *Envelope) {
 		c.cfg.Logger.Warn("the others listen to this matchmaker at another address", "address", r.Seat)
 		c.suspend()
 	default:
-		g.reports[env.Name] = r
+		g.reports[env.Name], g.reportedAt[env.Name] = r, c.ticks
+		c.takeTestimony(r.Testimony)
 	}
 	c.judge()
 }
@@ -204,7 +214,10 @@ func (c *Core) seedSettled(address string) {
 
 // learn takes note of a committed membership.
 func (c *Core) learn(m *Membership) {
-	if c.group != 0 && m.GetGroup() != c.group || m.GetSince().GetIndex() <= c.known.GetSince().GetIndex() {
+	if c.forsaken(c.known) {
+		c.known = c.applied.Membership
+	}
+	if c.forsaken(m) || c.group != 0 && m.GetGroup() != c.group || m.GetSince().GetIndex() <= c.known.GetSince().GetIndex() {
 		return
 	}
 	// A change at an index where this member has applied another entry is of another history, and the smaller group yields.
@@ -230,8 +243,9 @@ func (c *Core) alone() bool { return len(c.applied.GetMembership().GetMembers())
 
 // unheard lists the members whose reports this round still needs.
 func (c *Core) unheard() (names []string) {
+	testified := c.testified()
 	for _, m := range c.known.GetMembers() {
-		if _, ok := c.recovery.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.excused(m) && (!m.Demoted || !c.vouchedFor()) {
+		if _, ok := c.recovery.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.excused(m) && (!testified || c.answers(m)) {
 			names = append(names, m.Name)
 		}
 	}
@@ -262,7 +276,7 @@ func (c *Core) judge() {
 		return
 	}
 	term, floor, incarnations, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, c.changing()
-	seated, oneGroup, vouched, newest := true, true, c.vouchedFor(), c.known.Since.Index
+	seated, oneGroup, testified := true, true, c.testified()
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
@@ -270,7 +284,7 @@ func (c *Core) judge() {
 		seated = seated && !c.unseats(r.Report)
 		oneGroup = oneGroup && (r.Membership == nil || r.Membership.Group == c.known.Group)
 		incarnations[name] = r.Life
-		term, newest = max(term, r.Term), max(newest, r.LastChange)
+		term = max(term, r.Term)
 		if c.known.isVoter(r.id) {
 			intact++
 		}
@@ -280,6 +294,9 @@ func (c *Core) judge() {
 			floor = r.Last
 		}
 	}
+	if g.outrun = testified && fresher(floor, c.work.last).before(g.testimony.Committed); testified {
+		term, floor = c.nextEra(max(term, g.testimony.Term)), fresher(floor, g.testimony.Committed)
+	}
 	steady := maps.Equal(incarnations, g.incarnations)
 	g.incarnations = incarnations
 	if steady && g.pending {
@@ -287,9 +304,7 @@ func (c *Core) judge() {
 	}
 	c.newRound()
 	recovered := func(id, vote uint64) {
-		if g.pending, g.floor, g.vouched = false, floor, vouched; !vouched {
-			g.renounced = max(g.renounced, newest)
-		}
+		g.pending, g.floor = false, floor
 		c.restart(id, term, vote)
 	}
 	switch {
@@ -297,19 +312,20 @@ func (c *Core) judge() {
 		c.judge()
 	case !steady:
 		c.probe()
+	case g.outrun:
 	case g.pending && !c.isMember():
 		// Half of the voters cannot elect a leader to admit us, yet every quorum
 		// included one of them. So we take our name's place, as the oldest of disks.
 		// One more than half cannot admit us either while one of them abstains from its removal.
 		stuck := 2*intact == c.known.voters() || 2*intact == c.known.voters()+1 && changing && c.ticks > 3*ElectionTicks
-		// Under a demotion even more may need our vote. So they may if a change that is pending is one.
-		stuck = stuck || !own.Demoted && (vouched || 2*intact > c.known.voters() && (c.known.demotes() || changing) && c.ticks > g.led+claimTicks)
+		// While a change is pending, even more may need our vote.
+		stuck = stuck || 2*intact > c.known.voters() && changing && c.ticks > g.led+claimTicks || testified && 2*intact < c.known.voters()
 		if own.Voter && own.Address == c.cfg.Address && stuck && oneGroup {
 			c.group = c.known.Group
 			recovered(own.Id, own.Id)
 		}
 	case g.pending && !seated:
-	case g.pending, g.vouched && !vouched:
+	case g.pending:
 		vote := c.ballot.Vote
 		if term > c.ballot.Term || vote == 0 {
 			vote = c.id()
@@ -336,10 +352,8 @@ func (c *Core) takeSpare(group uint64) {
 func (c *Core) admit(m *pb.Message) bool {
 	at := &Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	switch m.GetType() {
-	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgPreVoteResp:
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp:
 		return true
-	case pb.MsgVoteResp:
-		return m.GetReject() || c.countsVote(m)
 	case pb.MsgVote, pb.MsgPreVote:
 		return !c.behind() || !at.before(c.recovery.floor)
 	case pb.MsgTimeoutNow:
@@ -379,6 +393,8 @@ func (c *Core) waiting() string {
 		return fmt.Sprintf("%s belongs to another group, as after a restore; empty this matchmaker's directory to join it", c.recovery.foreigner)
 	case !c.isMember():
 		return "waiting for the leader to admit it"
+	case c.recovery.pending && c.recovery.outrun:
+		return "the stores know of entries that these disks lack, so it is waiting to hear from the silent matchmakers; if those are lost, restore a backup"
 	case c.recovery.pending && len(unheard) > 0:
 		return "waiting to hear from " + strings.Join(unheard, ", ")
 	case c.recovery.pending && c.moved():

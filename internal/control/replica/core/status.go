@@ -20,7 +20,6 @@ type MemberStatus struct {
 	Name    string
 	Address string
 	Voter   bool
-	Demoted bool // for a long silence
 	Healthy bool // answering, caught up and voting; known on the leader only
 	// These are known while there is no leader, when each member calls all the others.
 	Silent bool
@@ -52,7 +51,7 @@ func (c *Core) Status() Status {
 	}
 	for _, m := range c.known.GetMembers() {
 		healthy := c.leader != nil && m.Voter && c.caughtUp(m.Id, c.leader.oldCommit)
-		member := MemberStatus{ID: m.Id, Name: m.Name, Address: m.Address, Voter: m.Voter, Demoted: c.demoted(m.Id), Healthy: healthy, Silent: true}
+		member := MemberStatus{ID: m.Id, Name: m.Name, Address: m.Address, Voter: m.Voter, Healthy: healthy, Silent: true}
 		if m.Name == c.cfg.Name {
 			member.Silent, member.Behind = false, c.recovery.pending || c.recovery.floor != nil
 			member.Empty = c.applied == nil

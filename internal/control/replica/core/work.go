@@ -119,6 +119,7 @@ func (c *Core) drain() {
 		}
 		c.confirmReads(rd.ReadStates)
 		c.route(rd.Messages)
+		c.noteSettled()
 	}
 }
 
@@ -218,6 +219,7 @@ func (c *Core) finishWrite() {
 	if state := w.write.Install; state != nil {
 		c.log.Reset(state.Position)
 		c.applied, w.snapshot = state, nil
+		c.noteSettled()
 		c.learn(state.Membership)
 	}
 	for _, e := range w.write.Entries {
@@ -261,6 +263,7 @@ func (c *Core) Applied(state *Applied, outcomes []Outcome) {
 	done := w.applies[:w.applying]
 	w.applies, w.applying = slices.Clone(w.applies[w.applying:]), 0
 	c.applied = state
+	c.noteSettled()
 	for _, m := range done {
 		for _, e := range m.Entries {
 			// Raft already has the configuration of a snapshot that it accepted.

@@ -84,13 +84,16 @@ func (l *life) call(r request, then func()) {
 			return
 		}
 		if r.kind == read {
-			l.core.Barrier(func(err error) { done(l.readJob(r.key), err) })
+			l.core.Barrier(func(err error) {
+				seen := l.readJob(r.key)
+				l.onceKept(err, func() { done(seen, err) })
+			})
 			return
 		}
 		data, err := queue.Encode(l.command(r))
 		must(err)
 		l.core.Propose(core.Proposal{Command: &core.Command{Tag: queue.Tag, Data: data}, Done: func(result any, err error) {
-			done(l.interpret(r, result), err)
+			l.onceKept(err, func() { done(l.interpret(r, result), err) })
 		}})
 	})
 }

@@ -55,7 +55,9 @@ type life struct {
 	stagedApart bool // what is staged is of a history apart
 	startedFew  bool // its disk had a state, with one or two voters
 	lastNow     int64
-	clients     []func() // tell them that the connection broke
+	reached     *core.Position // the last entry that it has applied
+	waiting     []answer       // for the stores
+	clients     []func()       // tell them that the connection broke
 }
 
 func (m *member) openDisk() *disk.Disk {
@@ -98,7 +100,7 @@ func (m *member) start() {
 	voters := slices.DeleteFunc(slices.Clone(saved.Applied.GetMembership().GetMembers()), func(x *core.Member) bool { return !x.Voter })
 	l.startedFew = saved.Applied != nil && len(voters) <= 2
 	l.core = core.New(core.Config{
-		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog, MayDemote: func() bool { return !m.mixed },
+		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog,
 		MayJoin: func(string, string) bool { return true },
 		Rand:    rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), SkipRecovery: m.noRecovery,
 	}, saved)
@@ -112,6 +114,10 @@ func (m *member) start() {
 		l.later(tick-time.Millisecond+m.upTo(4*time.Millisecond), beat)
 	}
 	l.do(func() { l.later(m.upTo(tick), beat) })
+	if m.stores != nil {
+		l.later(tick, l.consult)
+		l.later(tick, l.feed)
+	}
 }
 
 // stop ends the process. Without power, the disk keeps only what was synced.
@@ -178,6 +184,10 @@ func (l *life) end(err error) {
 		l.tally["outdated"]++
 		must(l.disk.MarkOutdated())
 		l.after(time.Second, l.start)
+	case errors.Is(err, core.ErrDiverged) && l.tally["old disks"]+l.tally["empty disks"] > 0:
+		l.tally["diverged"]++
+		l.replaceDisk(vfs.NewCrashableMem())
+		l.after(time.Second, l.start)
 	case errors.Is(err, core.ErrMoved) && l.twice:
 		l.tally["fenced"]++
 	default:
@@ -216,27 +226,33 @@ func (l *life) write(w *core.Write) {
 
 func (l *life) apply(a *core.Apply) {
 	l.later(l.backlog+l.diskTime()/4, func() {
+		before := a.After.GetPosition().GetTerm()
 		for _, e := range a.Entries {
-			l.checkEntry(e)
+			l.checkEntry(e, before)
+			before = e.GetTerm()
 		}
 		state, outcomes, err := l.disk.Apply(a)
 		must(err)
 		if state.Now < l.lastNow {
 			violate("time went back on %s", l.name)
 		}
-		l.lastNow = state.Now
+		l.lastNow, l.reached = state.Now, state.Position
 		l.later(l.upTo(time.Millisecond), func() { l.core.Applied(state, outcomes) })
 	})
 }
 
 // checkEntry demands that all members apply the same entries. Without recovery it
 // stands back, so that the clients' history has to show the damage.
-func (l *life) checkEntry(e *pb.Entry) {
+func (l *life) checkEntry(e *pb.Entry, termBefore uint64) {
 	if l.apart {
 		return
 	}
 	entry := fmt.Sprint(e.GetTerm(), " ") + string(e.Data)
-	if first, ok := l.applied[e.GetIndex()]; ok && first != entry && !l.noRecovery {
+	mayDiffer := l.noRecovery
+	if l.stores != nil {
+		mayDiffer = l.stores.note(e, termBefore) && l.tally["old disks"]+l.tally["empty disks"] > 0
+	}
+	if first, ok := l.applied[e.GetIndex()]; ok && first != entry && !mayDiffer {
 		violate("%s applied another entry %d than the rest", l.name, e.GetIndex())
 	}
 	l.applied[e.GetIndex()], l.maxApplied = entry, max(l.maxApplied, e.GetIndex())

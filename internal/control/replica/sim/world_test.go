@@ -27,7 +27,7 @@ type world struct {
 	trace      hash.Hash64 // of everything that happened
 	verbose    bool
 	noRecovery bool
-	mixed      bool // some member may be of a release that knows no demotions
+	stores     *stores // nil if they never answer, and answers do not wait for them
 	keepLog    uint64
 
 	members []*member

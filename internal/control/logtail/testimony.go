@@ -1,0 +1,81 @@
+package logtail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/platform/auth"
+)
+
+// testimonyWait is how long a store that may not be needed holds an election up.
+const testimonyWait = 2 * time.Second
+
+var (
+	errNoRoster = errors.New("a matchmaker of release 0.8 could still come to lead")
+	errForgot   = errors.New("it has lost its copy of the log")
+)
+
+// testimony says how far the log is committed, if the stores that have been heard must know of every confirmed entry.
+func (o *office) testimony(heard map[string]*api.TailStanding) (*replica.Testimony, error) {
+	t := new(replica.Testimony)
+	var furthest *api.TailPoint
+	for name, s := range heard {
+		switch {
+		case s.Committed.CompareGroup(o.self) > 0:
+			return nil, fmt.Errorf("%s: %w", name, errRestored)
+		case forgot(s) || s.Leader.CompareGroup(o.self) != 0:
+			o.store(name).trouble = errForgot
+			continue
+		case s.Committed.CompareGroup(o.self) == 0 && s.Committed.Compare(furthest) > 0:
+			furthest = s.Committed
+		}
+		o.store(name).trouble, t.Term = nil, max(t.Term, s.Leader.Term)
+	}
+	if len(o.stores) == 0 {
+		return nil, ErrNoStores
+	} else if o.couldHide(func(s *store) bool { return s.trouble == nil }) {
+		return nil, fmt.Errorf("these could know more: %s", o.troubles(failed))
+	}
+	t.Committed = &core.Position{Term: furthest.GetTerm(), Index: furthest.GetIndex()}
+	return t, nil
+}
+
+// Testify asks the stores, for a majority of the matchmakers that has no leader. It changes nothing on them.
+func (s *Service) Testify(ctx context.Context) (*replica.Testimony, error) {
+	state, ledger := s.Registry.State(), s.Machine.Ledger()
+	if ledger.GetRoster() == nil {
+		return nil, errNoRoster
+	}
+	pass, err := auth.CA{Key: state.GetCaKey()}.Pass()
+	if err != nil {
+		return nil, err
+	}
+	stores := state.GetDirectory().Servers(api.Role_ROLE_STORE, "")
+	o := newOffice(&api.TailPoint{Epoch: ledger.Epoch, Group: s.Log.Mark().Group}, ledger, false)
+	o.list(stores, 0)
+	ctx, cancel := context.WithTimeout(ctx, testimonyWait)
+	defer cancel()
+	heard := map[string]*api.TailStanding{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, n := range stores {
+		calls.Go(func() {
+			standing, err := lookAt(ctx, tailClient(s.entries, n.Address, func() string { return pass }), n.Name, false)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				o.lost(n.Name, err)
+			} else {
+				heard[n.Name] = standing
+			}
+		})
+	}
+	calls.Wait()
+	return o.testimony(heard)
+}
