@@ -37,7 +37,7 @@ func TestNoSeedIsGivenAgainAfterGoingBackToABackup(t *testing.T) {
 	for _, name := range named(g, "store") {
 		g.Kill(name)
 	}
-	g.Run(restoreInto(g, "b", "--backup-only")...)
+	g.Run(restoreInto(g, "b", "--backup-only", "--without", strings.Join(named(g, "store"), ","))...)
 	startNodes(t, g, slices.Concat(named(g, "matchmaker"), named(g, "store"))...)
 	if produce(); len(given) != 9 {
 		t.Errorf("the seeds are %v", given)

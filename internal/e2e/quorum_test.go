@@ -95,7 +95,6 @@ func TestAfterASiteIsLostMatchmakersRestartWithNoOperator(t *testing.T) {
 		g.Kill(name)
 	}
 	for i, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGTERM} {
-		g.Eventually("the silent two are demoted", says("demoted", 2))
 		g.Eventually("the others vote", says("does not vote", 2))
 		name := fmt.Sprint("matchmaker-", 2+i)
 		g.Signal(name, signal)

@@ -221,8 +221,11 @@ func TestMatchmakersComeBackFromAFullStop(t *testing.T) {
 	awaitVoting(g, members[1])
 	awaitHealthy(g)
 
-	// One never comes back.
+	// One never comes back, and the stores cannot answer for it.
 	killAll()
+	for _, name := range named(g, "store") {
+		g.Kill(name)
+	}
 	startNodes(t, g, members[:2]...)
 	g.Eventually("both wait for the third", func() bool {
 		s := standings(g)
@@ -236,6 +239,8 @@ func TestMatchmakersComeBackFromAFullStop(t *testing.T) {
 		t.Errorf("declaring a running member lost: exit code %d: %s", code, stderr)
 	}
 	g.Run("admin", "quorum", "lost", members[2])
+	g.Run("admin", "layout")
+	startNodes(t, g, named(g, "store")...)
 	l.complete()
 	g.Run("admin", "node", "remove", members[2])
 	l.complete()

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -82,7 +83,7 @@ func restoreAfterRemoval(t *testing.T, killed int) {
 	}
 	members := named(g, "matchmaker")
 	wipe(t, g, members...)
-	g.Run("admin", "restore", "b", "--backup-only", "--dir", g.Process(members[0]).Dir, "--address", g.Process(members[0]).Address)
+	g.Run("admin", "restore", "b", "--backup-only", "--without", strings.Join(named(g, "store")[:killed], ","), "--dir", g.Process(members[0]).Dir, "--address", g.Process(members[0]).Address)
 	startNodes(t, g, append(members, named(g, "store")[:killed]...)...)
 	awaitHealthy(g)
 	refuses(t, g, "no task", "status", kept)

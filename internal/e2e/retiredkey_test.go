@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -44,7 +45,7 @@ func TestAMemberThatMissedTheNewKeyOfARestoreGetsItWithNoLeader(t *testing.T) {
 	for _, p := range g.Processes() {
 		g.Kill(p.Name)
 	}
-	restoreWithNewAdmin(t, g, members)
+	restoreWithNewAdmin(t, g, members, "--without", strings.Join(named(g, "store"), ","))
 	startNodes(t, g, members...)
 	for _, name := range members {
 		awaitVoting(g, name)
@@ -109,14 +110,14 @@ func awaitRetirement(g *gridtest.Grid) {
 }
 
 // restoreWithNewAdmin empties the members' folders, and restores b into the first.
-func restoreWithNewAdmin(t *testing.T, g *gridtest.Grid, members []string) {
+func restoreWithNewAdmin(t *testing.T, g *gridtest.Grid, members []string, flags ...string) {
 	t.Helper()
 	wipe(t, g, members...)
-	config, first := localgrid.ConfigPath(g.Dir), g.Process(members[0])
+	config := localgrid.ConfigPath(g.Dir)
 	if err := os.Remove(config); err != nil {
 		t.Fatal(err)
 	}
-	g.Run("admin", "restore", "b", "--backup-only", "--dir", first.Dir, "--name", first.Name, "--address", first.Address, "--save", config)
+	g.Run(restoreInto(g, "b", append(flags, "--backup-only", "--save", config)...)...)
 	g.Admin = g.Admin.As(must(client.LoadConfig(config)).Token)
 }
 

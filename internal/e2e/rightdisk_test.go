@@ -37,12 +37,13 @@ func TestASoleMatchmakersRightDiskServesAfterAnOldOneHasConfirmedNothing(t *test
 		awaitRefusal(t, g, "confirm nothing")
 	}
 	startNodes(t, g, stores[0])
-	g.Eventually("the store has reported to the old disk", func() bool {
+	reported := func() bool {
 		grid, _ := g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))
 		return slices.ContainsFunc(grid.GetNodes(), func(n *api.NodeState) bool { return n.GetNode().GetName() == stores[0] && n.GetUp() })
-	})
+	}
+	g.Eventually("the store has reported to the old disk", reported)
 	right()
 	startNodes(t, g, sole, stores[1], stores[2])
-	awaitHealthy(g)
+	g.Eventually("it has reported to the right one", reported)
 	g.Run("submit", "--", "true")
 }

@@ -48,7 +48,7 @@ func TestASoleLeaderServesOnlyThoseWhoseHistoryItHas(t *testing.T) {
 			log := replicatest.Start(t, map[byte]replica.Machine{})
 			past := registry.Mark(log)
 			call := c.call(past, &api.Mark{Group: past.Group, Term: past.Term + 1, Index: past.Index + 1}, &api.Mark{Group: past.Group + 2, Term: 9, Index: 9})
-			guard := &historyGuard{node: grid.Matchmaker, log: log, invited: call.own}
+			guard := &historyGuard{node: grid.Matchmaker, log: log, invited: call.own, confirmed: func() *api.Mark { return past }}
 			r, answer := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 			auth.SetBearer(r, grid.Keyring().Sign(auth.Control, &api.Claims{Role: c.role, Name: "only", Id: "id", IssuedAt: call.issued}))
 			if call.seen != nil {

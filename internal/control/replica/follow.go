@@ -81,7 +81,7 @@ func (r *Replica) After(term, index, last uint64) ([]*Entry, error) {
 	if r.stopped || r.leader.term != term {
 		return nil, ErrNotLeader
 	}
-	if index >= last {
+	if last = min(last, r.growth.committed); index >= last {
 		return nil, nil
 	}
 	return r.growth.log.Entries(index+1, last+1, maxRun)

@@ -1,0 +1,88 @@
+package logtail
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica/core"
+)
+
+func storesAt(addresses ...string) (nodes []*api.Node) {
+	for i, address := range addresses {
+		nodes = append(nodes, &api.Node{Name: string(rune('0' + i)), Address: address})
+	}
+	return nodes
+}
+
+// hear has some stores answer, and take the log up to an index if they are sent it.
+func (o *office) hear(index uint64, standing *api.TailStanding, names ...string) {
+	for _, name := range names {
+		check(o.judge(name, standing, index, 0))
+		if o.claimed(name, false); o.keeps(name) {
+			o.acked(name, &api.TailAck{Held: index})
+		}
+	}
+	if c := o.enrol(); c != nil {
+		o.take(o.ledger.after(c))
+	}
+}
+
+func TestAnEmptyFolderAtANewAddressDoesNotCountByItsName(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		o, standing := enrolled(false, storesAt("a", "b", "c")...), new(api.TailStanding)
+		if moved {
+			standing.Base = o.self.At(1, 1)
+		}
+		o.list(storesAt("x", "y", "c"), 5)
+		o.hear(7, standing, "0", "1", "2")
+		if o.hear(8, standing, "0", "1", "2"); (o.advance() == 8) != moved {
+			t.Errorf("with the old folders: %t, it confirms up to %d", moved, o.held)
+		}
+		if moved {
+			continue
+		}
+		check(o.declareLost("0"))
+		check(o.declareLost("1"))
+		for index := range uint64(3) {
+			o.hear(9+index, standing, "0", "1", "2")
+		}
+		if o.advance() != 11 {
+			t.Errorf("after the declarations it confirms up to %d: %v", o.held, o.stalled())
+		}
+	}
+}
+
+func TestTheStoresTestifyUnlessTheRestCouldHaveConfirmedAnEntry(t *testing.T) {
+	for answering, want := range map[string]bool{"0123": true, "23": true, "012": true, "01": false, "02": false, "2e": false} {
+		o, heard := following("a", "a", "b", "c"), map[string]*api.TailStanding{}
+		for name := range o.stores {
+			o.lost(name, errBroken)
+		}
+		for _, name := range answering {
+			if name == 'e' { // its disk is empty
+				heard["3"] = new(api.TailStanding)
+			} else {
+				heard[string(name)] = &api.TailStanding{Leader: o.self.At(4, 0), Committed: o.self.At(3, uint64(name))}
+			}
+		}
+		got, err := o.testimony(heard)
+		if (err == nil) != want || want && (got.Term != 4 || got.Committed.Index != uint64(answering[len(answering)-1])) {
+			t.Errorf("the stores %s give %v, %v", answering, got, err)
+		}
+	}
+}
+
+func TestTheFirstLeaderOfAnEraSendsNothingUntilItHasClaimedAllStoresButOne(t *testing.T) {
+	const term = 1 << 40
+	for last, want := range map[uint64]bool{3: false, term: true} {
+		nodes := storesAt("a", "b", "c", "d")
+		o := newOffice(&api.TailPoint{Group: 1, Term: term + 1}, &Ledger{Roster: rosterOf(nodes...), Reigns: []*Reign{{Term: last, Index: 1}, {Term: term + 1, Index: 5}}}, false)
+		o.list(nodes, 5)
+		if o.hear(6, &api.TailStanding{Committed: o.self.At(last, 2)}, "0", "1"); o.inOffice() != want {
+			t.Errorf("after a leader of era %d, two stores of four will do: %t", core.Era(last), !want)
+		}
+		if o.hear(6, new(api.TailStanding), "2"); !o.inOffice() {
+			t.Error("it waits for the last store")
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// A site's two matchmakers and its store stay away. Each pair is tried, so that the last leader is among them or not.
+func TestAfterAFullStopUnderLoadAnyMajorityGoesOnWithNoOperator(t *testing.T) {
+	t.Parallel()
+	g := gridtest.PrepareCentre(t, 5, 3)
+	startAll(t, g)
+	members, stores := named(g, "matchmaker"), named(g, "store")
+	load := keepSubmitting(t, g, 4)
+	for i, store := range stores {
+		awaitHealthy(g)
+		load.awaitMore(g, 10)
+		all, away := slices.Concat(members, stores), []string{members[2*i], members[(2*i+1)%5], store}
+		for _, name := range all {
+			g.Signal(name, syscall.SIGSTOP)
+		}
+		for _, name := range all {
+			g.Kill(name)
+		}
+		startNodes(t, g, slices.DeleteFunc(all, func(name string) bool { return slices.Contains(away, name) })...)
+		load.awaitMore(g, 10)
+		startNodes(t, g, away...)
+	}
+	awaitHealthy(g)
+	load.check(t, g)
+}
+
+// Two of three commit something, and one of those is put back while the other is silent.
+func TestOldDisksWaitForWhatTheStoresHaveAndOutvoteWhatTheyLack(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	members, stores := named(g, "matchmaker"), named(g, "store")
+	forget := func(commit func()) {
+		putBack := image(t, g, members[1])
+		startNodes(t, g, members[1])
+		awaitHealthy(g)
+		g.Kill(members[2])
+		commit()
+		g.Kill(members[0])
+		putBack()
+		startNodes(t, g, members[1:]...)
+	}
+	var task string
+	forget(func() { task = g.Run("submit", "--name", "precious", "--", "true") })
+	g.Eventually("they say why they wait", func() bool { return strings.Contains(standings(g)[members[1]].Detail, "the stores know of entries") })
+	startNodes(t, g, members[0])
+	checkPrecious(t, g, task)
+
+	awaitHealthy(g)
+	forget(func() {
+		for _, name := range stores {
+			g.Kill(name)
+		}
+		g.Run("admin", "token", "issue", "user", "unconfirmed")
+	})
+	startNodes(t, g, stores...)
+	g.Run("submit", "--", "true")
+	startNodes(t, g, members[0])
+	g.Eventually("it sets its state aside", func() bool {
+		return len(must(filepath.Glob(filepath.Join(g.Process(members[0]).Dir, "replica.damaged-*")))) > 0
+	})
+	awaitHealthy(g)
+	checkPrecious(t, g, task)
+	if log := must(os.ReadFile(g.LogPath(members[0]))); !strings.Contains(string(log), "that nobody was told of") {
+		t.Errorf("it does not say why:\n%s", log)
+	}
+}
