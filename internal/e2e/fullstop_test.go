@@ -62,7 +62,9 @@ func TestOldDisksWaitForWhatTheStoresHaveAndOutvoteWhatTheyLack(t *testing.T) {
 		for _, name := range stores {
 			g.Kill(name)
 		}
-		g.Run("admin", "token", "issue", "user", "unconfirmed")
+		for range 3 { // a disk learns that an entry is committed with the next
+			g.Run("admin", "token", "issue", "user", "unconfirmed")
+		}
 	})
 	startNodes(t, g, stores...)
 	g.Run("submit", "--", "true")

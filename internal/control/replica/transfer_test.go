@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -18,7 +19,7 @@ var errCut = errors.New("the link broke")
 
 // A brittleLink breaks every snapshot's call after so many bytes.
 type brittleLink struct {
-	next  func() http.RoundTripper
+	next  http.RoundTripper
 	bytes int64
 	calls *atomic.Int64
 }
@@ -27,7 +28,7 @@ func (l brittleLink) RoundTrip(r *http.Request) (*http.Response, error) {
 	l.calls.Add(1)
 	r = r.Clone(r.Context())
 	r.Body = &brittleBody{r.Body, l.bytes}
-	return l.next().RoundTrip(r)
+	return l.next.RoundTrip(r)
 }
 
 type brittleBody struct {
@@ -47,15 +48,13 @@ func (b *brittleBody) Read(p []byte) (int, error) {
 func TestASnapshotArrivesOverALinkThatNeverCarriesAllOfIt(t *testing.T) {
 	t.Parallel()
 	var calls atomic.Int64
-	var link atomic.Pointer[http.Client]
-	g := newGroup(t, 3, nil)
-	link.Store(g.members[0].cfg.Client)
-	for _, m := range g.members {
-		m.halt()
-		m.cfg.Snapshots = &http.Client{Transport: brittleLink{func() http.RoundTripper { return link.Load().Transport }, 1 << 20, &calls}}
-		m.begin()
-		g.awaitVoters(3)
-	}
+	web := httptest.NewUnstartedServer(nil) // for a client that trusts the members
+	web.EnableHTTP2 = true
+	web.StartTLS()
+	defer web.Close()
+	link := web.Client().Transport
+	link.(*http.Transport).TLSClientConfig.ServerName = "example.com"
+	g := newGroup(t, 3, func(c *Config) { c.Snapshots = &http.Client{Transport: brittleLink{link, 1 << 20, &calls}} })
 	m := g.followers()[0]
 	m.halt()
 	check(t, os.RemoveAll(m.cfg.Dir))
