@@ -151,7 +151,7 @@ func newRestoreCommand() *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.StringVar(&dir, "dir", "", "the matchmaker's new `folder`")
-	f.StringVar(&address, "address", "", "the `HOST:PORT` at which others will reach it; running nodes know only the old matchmakers'")
+	f.StringVar(&address, "address", "", "the `HOST:PORT` at which others will reach it; it may be a new one")
 	f.StringVar(&name, "name", "matchmaker-0", "its name")
 	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`")
 	f.StringSliceVar(&from.Addresses, "store", nil, "the `HOST:PORT` of a store, if the backup knows none that runs")

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/node"
 )
 
 // A site's two matchmakers and its store stay away. Each pair is tried, so that the last leader is among them or not.
@@ -77,4 +78,20 @@ func TestOldDisksWaitForWhatTheStoresHaveAndOutvoteWhatTheyLack(t *testing.T) {
 	if log := must(os.ReadFile(g.LogPath(members[0]))); !strings.Contains(string(log), "that nobody was told of") {
 		t.Errorf("it does not say why:\n%s", log)
 	}
+}
+
+func TestServersAndPilotsFindAMatchmakerThatWasRestoredAtANewAddress(t *testing.T) {
+	t.Parallel()
+	g, gate := gated(t)
+	g.Run("admin", "backup", "b")
+	running := startWaiting(t, g, gate, "open")
+	wipe(t, g, named(g, "matchmaker")...)
+	address := must(node.FreeAddresses(1))[0]
+	g.Run("admin", "restore", "b", "--dir", "restored", "--address", address, "--save", "admin.yaml")
+	restored := g.Command(t.Context(), "matchmaker", "--dir", "restored", "--listen", address)
+	must(0, restored.Start())
+	t.Cleanup(func() { _ = restored.Wait() }) // which says that it was killed
+	g.Write(gate, "open", nil)
+	g.Run("wait", "--config", "admin.yaml", "--timeout", "2m", running)
+	g.Run("submit", "--config", "admin.yaml", "--wait", "--", "true")
 }

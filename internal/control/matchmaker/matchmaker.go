@@ -154,6 +154,7 @@ func Run(ctx context.Context, n *node.Node) error {
 					tail.Lead,
 					func(ctx context.Context) { shutOutOld(ctx, log, m.queue, members.Known) },
 					members.DropStrays,
+					func(ctx context.Context) { beckon(ctx, n, m.registry, members.Nodes, tail.Mark) },
 					users.Lead,
 					stranded.Lead,
 					auditor.lead,

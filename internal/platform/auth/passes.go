@@ -8,14 +8,15 @@ import (
 	"fmt"
 )
 
-// rollText is signed for servers that must not be shown the Pass, since they could then show it to the stores.
-const rollText = "tess: may ask which stores there are"
+const addressText = "tess: a matchmaker is at "
 
-// RollPass returns what lets its bearer ask any server for its list of stores. It outlasts every key, as a backup must.
-func (ca CA) RollPass() (string, error) { return ca.signText(rollText) }
+// AddressPass returns the authority's word that a matchmaker is at an address. It outlasts every key, as a backup must.
+func (ca CA) AddressPass(address string) (string, error) { return ca.signText(addressText + address) }
 
-// CheckRollPass needs only the authority's certificate.
-func (ca CA) CheckRollPass(pass string) error { return ca.checkText(rollText, pass) }
+// CheckAddressPass needs only the authority's certificate.
+func (ca CA) CheckAddressPass(address, pass string) error {
+	return ca.checkText(addressText+address, pass)
+}
 
 func (ca CA) signText(text string) (string, error) {
 	key, err := x509.ParsePKCS8PrivateKey(ca.Key)

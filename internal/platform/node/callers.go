@@ -38,12 +38,18 @@ func (c *callers) list() []string {
 	return slices.Clone(c.addresses)
 }
 
-func (c *callers) note(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (c *callers) add(address string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !slices.Contains(c.addresses, address) {
+		c.addresses = append(c.addresses[max(0, len(c.addresses)+1-maxCallers):], address)
+	}
+}
+
+func (c *callers) note(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	for _, name := range hello.SupportedProtos {
-		if address, ok := strings.CutPrefix(name, callerPrefix); ok && !slices.Contains(c.addresses, address) {
-			c.addresses = append(c.addresses[max(0, len(c.addresses)+1-maxCallers):], address)
+		if address, ok := strings.CutPrefix(name, callerPrefix); ok {
+			c.add(address)
 		}
 	}
 	return nil, errors.New("this server has not joined yet")
