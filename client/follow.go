@@ -34,6 +34,9 @@ func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout,
 	}
 	for {
 		job, err := c.Job(ctx, task, number)
+		if err == nil {
+			job, err = c.AwaitLogs(ctx, task, job)
+		}
 		if err != nil {
 			return job, err
 		}

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/dial"
 )
 
 // Logs is what an attempt's program printed. The grid bounds the size of each stream.
@@ -72,7 +74,33 @@ func (c *Client) LogEnds(ctx context.Context, job Job, attempt *api.Attempt, las
 		files, err = stores.Contents(ctx, capability, attempt.GetStored(), "stdout", "stderr")
 		return err
 	})
-	return Logs{files["stdout"], files["stderr"]}, err
+	return Logs{withSeams(files, "stdout"), withSeams(files, "stderr")}, err
+}
+
+// withSeams gives a stored log as its pilot gave it while the job ran.
+func withSeams(files map[string][]byte, stream string) []byte {
+	var runs [][]byte
+	for i := 1; ; i++ {
+		run, kept := files[api.LogOfRun(stream, i)]
+		if !kept {
+			return append(files[stream], bytes.Join(runs, []byte(api.LogSeam))...)
+		}
+		runs = append(runs, run)
+	}
+}
+
+// AwaitLogs returns a job again once the pilots have stored its logs, if it has only just been cancelled.
+func (c *Client) AwaitLogs(ctx context.Context, task uint64, job Job) (_ Job, err error) {
+	const patience = 10 * time.Second
+	due := func(a *api.Attempt) bool {
+		return a.GetOutcome() == api.Outcome_OUTCOME_STOPPED && a.GetStored() == nil && time.Since(time.UnixMilli(a.GetEndedMs())).Abs() < patience
+	}
+	for failures := 1; err == nil && job.GetState() == Cancelled && !job.GetRemoved() && slices.ContainsFunc(job.GetAttempts(), due); failures++ {
+		if err = dial.Pause(ctx, failures, followEvery); err == nil {
+			job, err = c.Job(ctx, task, job.GetJob())
+		}
+	}
+	return job, err
 }
 
 func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt, last int64) (Logs, error) {
@@ -84,6 +112,9 @@ func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt, la
 	}
 	// It has just ended, perhaps.
 	if job, err = c.Job(ctx, attempt.GetId().GetTask(), job.GetJob()); err != nil {
+		return Logs{}, err
+	}
+	if job, err = c.AwaitLogs(ctx, attempt.GetId().GetTask(), job); err != nil {
 		return Logs{}, err
 	}
 	now := cmp.Or(job.Result(), f.find(job))
@@ -103,6 +134,10 @@ func (c *Client) TaskLogs(ctx context.Context, task uint64, attempt int, each fu
 	err := inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetRemoved() && job.GetState() == Committed && !job.GetIntermediate() {
 			return func() error { removed++; return nil }, nil
+		}
+		job, err := c.AwaitLogs(ctx, task, job)
+		if err != nil {
+			return nil, err
 		}
 		chosen, _ := job.Logged(attempt)
 		if chosen.GetStored() == nil {

@@ -95,6 +95,9 @@ func endLine(text []byte) []byte {
 
 func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logPrinter) error {
 	job, err := c.Job(cmd.Context(), t.task, t.job)
+	if err == nil {
+		job, err = c.AwaitLogs(cmd.Context(), t.task, job)
+	}
 	if err != nil {
 		return err
 	}
@@ -119,7 +122,7 @@ func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logP
 }
 
 func noteResumed(cmd *cobra.Command, jobs string) {
-	note(cmd, "Resumed: the logs of %s go on from a save made on --save-signal, and may repeat or lack lines there. Have the program write results to a file.", jobs)
+	note(cmd, "Resumed: in %s the program started again from a save made on --save-signal. Each run has its own logs, and together they may repeat or lack lines. Have the program write results to a file.", jobs)
 }
 
 func pieceLogs(cmd *cobra.Command, c *client.Client, t target, job client.Job, pieces []*api.Attempt, to logPrinter) error {

@@ -72,7 +72,7 @@ type Job struct {
 	Sent    string            `json:"sent,omitempty"`    // as in that Code
 	Files   []File            `json:"files,omitempty"`
 	Cut     []string          `json:"cut,omitempty"` // the logs among them whose middle was not kept
-	// Resumed are the logs among them that go on from a save made on --save-signal, and may repeat or lack lines there.
+	// Resumed are the logs among them of a program that was started again from a save made on --save-signal. Each is one run's.
 	Resumed []string `json:"resumed,omitempty"`
 	// Untraced says that some of its work was done without tracing, so a brief fault or a stray signal may have gone unseen.
 	Untraced bool     `json:"untraced,omitempty"`
@@ -124,7 +124,7 @@ func Describe(job *api.Job, lineage *api.Lineage, files []File, cut []string) Jo
 	return entry
 }
 
-func isLog(name string) bool { return name == "stdout" || name == "stderr" }
+func isLog(name string) bool { return api.LogStream(name) != "" }
 
 // MayBeCut reports whether a file is a log that could have passed the grid's limit. A program's result may be what it prints.
 func MayBeCut(name string, size int64) bool { return isLog(name) && size >= int64(len(api.LogCut)) }

@@ -69,6 +69,7 @@ func jobUses(spec *api.TaskSpec, plan *queue.Plan, placeholder string) bool {
 	}
 	return uses(words, placeholder)
 }
+
 // lackOfMeta says why a job cannot fill a key.
 func lackOfMeta(dataset string, names []string) string {
 	var keys []string

@@ -18,8 +18,8 @@ const mostVerdicts = 1 << 18
 
 // checkUncut refuses a log that was resumed, or whose middle is missing. Only its text tells of that: the limit may have changed since it was cut, or while its job ran.
 func (svc *Service) checkUncut(ctx context.Context, o *output, f parcel.File) error {
-	if o.resumed && (f.Name == "stdout" || f.Name == "stderr") {
-		return invalid("the %s of job %s may repeat or lack lines, since the job went on from a save that it made as it ran (--save-signal): have the program write it to a file", f.Name, o.name)
+	if o.resumed && api.LogStream(f.Name) != "" {
+		return invalid("the %s of job %s may repeat or lack lines, since the job went on from a save that it made as it ran (--save-signal): have the program write it to a file", api.LogStream(f.Name), o.name)
 	}
 	if !outdir.MayBeCut(f.Name, f.Size) {
 		return nil

@@ -156,8 +156,8 @@ func readResults(chain queue.Chain) (*results, error) {
 func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern string) error {
 	someInSteps := slices.ContainsFunc(all.outputs, func(o *output) bool { return o.inSteps })
 	err := svc.fetchFiles(ctx, all.outputs, "", func(o *output, name string) bool {
-		if name == "stdout" || name == "stderr" { // a log is data only for who spells it out
-			return pattern != "" && (all.wildcardsPickLogs || !strings.ContainsAny(pattern, "*?[")) && glob.Picks(pattern, name)
+		if stream := api.LogStream(name); stream != "" { // a log is data only for who spells it out
+			return pattern != "" && (all.wildcardsPickLogs || !strings.ContainsAny(pattern, "*?[")) && glob.Picks(pattern, stream)
 		}
 		return pattern == "" || glob.Steps{InJob: o.inSteps, InTask: someInSteps}.Picks(pattern, name)
 	})

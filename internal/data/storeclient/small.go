@@ -15,7 +15,7 @@ func (c *Client) Contents(ctx context.Context, capability string, stored *api.St
 	contents := map[string][]byte{}
 	_, err := c.fetch(ctx, capability, stored, 0, func(m *parcel.Manifest, s *stream) error {
 		for _, f := range m.Files {
-			if _, done := contents[f.Name]; done || !slices.Contains(names, f.Name) {
+			if _, done := contents[f.Name]; done || !slices.Contains(names, f.Name) && !slices.Contains(names, api.LogStream(f.Name)) {
 				continue
 			}
 			var data bytes.Buffer

@@ -170,9 +170,12 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 	if report.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED || ctx.Err() != nil {
 		return report, nil
 	}
-	result, _ = a.pack(nil, nil) // the reason matters more than the logs
+	result, _ = a.Logs() // the reason matters more
 	return report, result
 }
+
+// Logs returns a parcel of only those. It is for after Run, and can be read until Close.
+func (a *Attempt) Logs() (*parcel.Parcel, error) { return a.pack(nil, nil) }
 
 // Close removes the attempt's files.
 func (a *Attempt) Close() {
@@ -186,9 +189,17 @@ func (a *Attempt) Close() {
 }
 
 func (a *Attempt) pack(files []outputs.File, note []byte) (*parcel.Parcel, error) {
-	return a.packWith(files, func() (*parcel.Parcel, error) {
-		return parcel.New(append(outputs.Sources("", files), a.stdout.Snapshot(), a.stderr.Snapshot()), note)
-	})
+	logs := []parcel.Source{a.stdout.Snapshot(), a.stderr.Snapshot()}
+	if a.progress.Resumed {
+		out, outErr := a.stdout.ByRun()
+		others, err := a.stderr.ByRun()
+		if err := errors.Join(outErr, err); err != nil {
+			return nil, err
+		}
+		logs = append(out, others...)
+		a.progress.Unvetted = a.progress.Unvetted || len(logs) > 2 // a job that reuses another's steps needs its log in one piece
+	}
+	return a.packWith(files, func() (*parcel.Parcel, error) { return parcel.New(append(outputs.Sources("", files), logs...), note) })
 }
 
 // packWith has build make a parcel of the outputs and the logs, if they can be kept.

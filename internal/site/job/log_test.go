@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestWhatAStepPrintedGoesWithItEvenIfItHadSaved(t *testing.T) {
@@ -39,7 +38,7 @@ func TestASoleStepIsSavedBeforeItsMergeOnlyIfItMayBe(t *testing.T) {
 }
 
 // The log is saved a moment after the state, and the pilot cannot tell which lines came first. The open file makes that moment last.
-func TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt(t *testing.T) {
+func TestTheLogsOfRunsAroundALiveSaveAreKeptApart(t *testing.T) {
 	for name, rename := range map[string]string{"beside": "ckpt/new", "from another folder": "new"} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
@@ -55,8 +54,10 @@ trap 'trap "" USR1 TERM; exec 3>` + rename + `; echo >&3; echo before; mv ` + re
 			if !o.GetUsage().GetResumedLog() {
 				t.Error("it does not say that its log was resumed")
 			}
-			got := o.files["stdout"]
-			bugtest.Shows(t, got == "before\nafter\nafter\n", "211: a line is repeated", got)
+			first, second := o.files["stdout/001"], o.files["stdout/002"]
+			if _, spliced := o.files["stdout"]; spliced || first != "before\nafter\n" || second != "after\n" || o.GetUsage().GetVetted() {
+				t.Errorf("it has stored %q, and reports %v", o.files, o.Report)
+			}
 		})
 	}
 }
@@ -77,7 +78,7 @@ func TestALogThatMatchesItsSavesIsNotMarked(t *testing.T) {
 }
 
 func TestTheMarkOfAResumedLogReachesTheMerge(t *testing.T) {
-	j := newCutJob(t, `if [ $x = A0 ] && [ ! -e state ]; then trap 'echo >new; mv new state' USR1; while :; do sleep 0.01; done; fi`)
+	j := newCutJob(t, `if [ $x = A0 ] && [ ! -e state ]; then echo first; trap 'echo >new; mv new state' USR1; while :; do sleep 0.01; done; fi`)
 	j.whole.Program.Checkpoint, j.whole.Program.SaveSignal, j.whole.Program.SaveEveryS = "state", "USR1", 1
 	b := j.piece(0, 3)
 	ctx, lose := context.WithCancel(t.Context())
@@ -94,7 +95,7 @@ func TestTheMarkOfAResumedLogReachesTheMerge(t *testing.T) {
 	j.finish(b, 0)
 	j.finish(j.piece(3, 6), 0)
 	o := j.merge()
-	if o.gives(map[string]string{"out": everyStep}); !o.GetUsage().GetResumedLog() {
+	if o.gives(map[string]string{"out": everyStep}); !o.GetUsage().GetResumedLog() || o.files["stdout/001"] != "first\n" {
 		t.Errorf("it reports %v", o.Report)
 	}
 }

@@ -145,6 +145,8 @@ func (a *Attempt) populate(state []outputs.File) error {
 	// A save of release 0.6 does not say how it was made.
 	if len(state) > 0 && a.pace.Live && !a.progress.Exited {
 		a.progress.Resumed = true
+		a.stdout.Seam()
+		a.stderr.Seam()
 	}
 	return outputs.Restore(a.box, a.b.GetProgram().GetCheckpoint(), state)
 }

@@ -14,7 +14,7 @@ func (s Steps) Picks(pattern, name string) bool {
 	other := name
 	if s.InJob {
 		_, other, _ = api.CutStep(name)
-	} else if s.InTask && name != "stdout" && name != "stderr" { // logs belong to no step
+	} else if s.InTask && api.LogStream(name) == "" { // logs belong to no step
 		other = "step-0/" + name
 	}
 	return Picks(pattern, name) || other != name && Picks(pattern, other)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/workdir"
@@ -31,7 +32,7 @@ func (s *Spool) Collect(box *workdir.Box, patterns []string) ([]File, error) {
 	}
 	outputs, err := g.gather(patterns)
 	for _, f := range outputs {
-		if top, _, _ := strings.Cut(f.Name, "/"); top == "stdout" || top == "stderr" {
+		if top := api.LogStream(f.Name); top != "" {
 			return nil, fault.Blame("an output may not be named %s: that name is kept for what the program prints", top)
 		}
 	}
@@ -47,7 +48,7 @@ func (g *gathering) all() ([]File, error) {
 			return info.Name() != "__pycache__", nil
 		}
 		name := strings.ToValidUTF8(at, "?")
-		if top, _, _ := strings.Cut(name, "/"); top == "stdout" || top == "stderr" {
+		if api.LogStream(name) != "" {
 			name = "_" + name
 		}
 		if other, taken := sources[name]; taken {

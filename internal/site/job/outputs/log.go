@@ -135,6 +135,29 @@ func (l *Log) Snapshot() parcel.Source {
 	}}
 }
 
+// Seam marks where a program starts again from a state that the log may not match.
+func (l *Log) Seam() {
+	if l.Mark().Written > 0 {
+		_, _ = l.Write([]byte(api.LogSeam)) // a log keeps its own error
+	}
+}
+
+// ByRun is Snapshot, cut at its seams.
+func (l *Log) ByRun() ([]parcel.Source, error) {
+	const mostRuns = 999
+	r, _ := l.Snapshot().Open() // which cannot fail, and holds nothing
+	text, err := io.ReadAll(r)
+	runs := bytes.SplitN(text, []byte(api.LogSeam), mostRuns)
+	if len(runs) == 1 {
+		return []parcel.Source{l.Snapshot()}, err
+	}
+	var sources []parcel.Source
+	for i, run := range runs {
+		sources = append(sources, parcel.Bytes(api.LogOfRun(l.name, i+1), run))
+	}
+	return sources, err
+}
+
 // Piece returns some of what follows the offset from, skipping what has been left out.
 func (l *Log) Piece(from int64) *api.LogPiece {
 	const most = 128 << 10

@@ -22,7 +22,7 @@ type Progress struct {
 	Exited bool
 	// Resumed is set once the program has started from a state that the logs may not match.
 	Resumed bool
-	// Unvetted is set if a pilot of release 0.7 or before has had a hand in it, or if it has read files of a site's that are not noted. Such work is not reused.
+	// Unvetted is set if a pilot of release 0.7 or before has had a hand in it, or if it has read files of a site's that are not noted, or if its logs are kept by run. Such work is not reused.
 	Unvetted bool
 	// Untraced is set if some run was.
 	Untraced bool
