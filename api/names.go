@@ -42,6 +42,12 @@ func AttemptObject(id *AttemptID) string {
 	return fmt.Sprintf("task/%d/%d/%d/", id.GetTask(), id.GetJob(), id.GetAttempt())
 }
 
+// LastLogsObject names the object in which a cancelled attempt may store its logs. Its own has been tombstoned by then.
+func LastLogsObject(id *AttemptID) string {
+	job := JobObjects(id.GetTask(), id.GetJob())
+	return job + "logs-" + strings.TrimPrefix(AttemptObject(id), job)
+}
+
 // Revival marks a tombstone that lifts every earlier one under the prefix that follows it. It brings no object back.
 const Revival = "+"
 

@@ -1789,6 +1789,7 @@ type SyncResponse struct {
 	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`                                       // of the request that the leader had last seen
 	Bindings      []*Binding             `protobuf:"bytes,2,rep,name=bindings,proto3" json:"bindings,omitempty"`                              // logged for this incarnation and not listed in that request; may repeat
 	Stop          []*AttemptID           `protobuf:"bytes,3,rep,name=stop,proto3" json:"stop,omitempty"`                                      // held, but stale: kill and forget
+	LastLogs      []*LastLogs            `protobuf:"bytes,930,rep,name=last_logs,json=lastLogs,proto3" json:"last_logs,omitempty"`            // of some in stop
 	Settled       []*AttemptID           `protobuf:"bytes,4,rep,name=settled,proto3" json:"settled,omitempty"`                                // reports that are logged or rejected: forget
 	Committed     []*AttemptID           `protobuf:"bytes,22,rep,name=committed,proto3" json:"committed,omitempty"`                           // some of settled that saved and won: their checkpoints may go
 	Directory     *Directory             `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`                            // if newer than the pilot's
@@ -1853,6 +1854,13 @@ func (x *SyncResponse) GetBindings() []*Binding {
 func (x *SyncResponse) GetStop() []*AttemptID {
 	if x != nil {
 		return x.Stop
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetLastLogs() []*LastLogs {
+	if x != nil {
+		return x.LastLogs
 	}
 	return nil
 }
@@ -1948,6 +1956,59 @@ func (x *SyncResponse) GetHandouts() []*Binding {
 	return nil
 }
 
+// LastLogs asks for the logs of an attempt that has been cancelled. The pilot no longer lists it as held, stores them, and reports it stopped.
+type LastLogs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Capability    string                 `protobuf:"bytes,2,opt,name=capability,proto3" json:"capability,omitempty"` // a store token for LastLogsObject(id)
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastLogs) Reset() {
+	*x = LastLogs{}
+	mi := &file_api_pilot_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastLogs) ProtoMessage() {}
+
+func (x *LastLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastLogs.ProtoReflect.Descriptor instead.
+func (*LastLogs) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LastLogs) GetId() *AttemptID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *LastLogs) GetCapability() string {
+	if x != nil {
+		return x.Capability
+	}
+	return ""
+}
+
 type Binding struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1986,7 +2047,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2059,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2072,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Binding) GetId() *AttemptID {
@@ -2234,7 +2295,7 @@ type Reuse struct {
 
 func (x *Reuse) Reset() {
 	*x = Reuse{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2307,7 @@ func (x *Reuse) String() string {
 func (*Reuse) ProtoMessage() {}
 
 func (x *Reuse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2320,7 @@ func (x *Reuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reuse.ProtoReflect.Descriptor instead.
 func (*Reuse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reuse) GetKeepSteps() bool {
@@ -2291,7 +2352,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2364,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2377,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Offer) GetWork() *Reused {
@@ -2375,7 +2436,7 @@ type Reused struct {
 
 func (x *Reused) Reset() {
 	*x = Reused{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2448,7 @@ func (x *Reused) String() string {
 func (*Reused) ProtoMessage() {}
 
 func (x *Reused) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2461,7 @@ func (x *Reused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reused.ProtoReflect.Descriptor instead.
 func (*Reused) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reused) GetTask() uint64 {
@@ -2449,7 +2510,7 @@ type SameSteps struct {
 
 func (x *SameSteps) Reset() {
 	*x = SameSteps{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2522,7 @@ func (x *SameSteps) String() string {
 func (*SameSteps) ProtoMessage() {}
 
 func (x *SameSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2535,7 @@ func (x *SameSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SameSteps.ProtoReflect.Descriptor instead.
 func (*SameSteps) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SameSteps) GetFirst() uint32 {
@@ -2510,7 +2571,7 @@ type Seeds struct {
 
 func (x *Seeds) Reset() {
 	*x = Seeds{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2583,7 @@ func (x *Seeds) String() string {
 func (*Seeds) ProtoMessage() {}
 
 func (x *Seeds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2596,7 @@ func (x *Seeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seeds.ProtoReflect.Descriptor instead.
 func (*Seeds) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seeds) GetKey() uint64 {
@@ -2570,7 +2631,7 @@ type NamedInputs struct {
 
 func (x *NamedInputs) Reset() {
 	*x = NamedInputs{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2643,7 @@ func (x *NamedInputs) String() string {
 func (*NamedInputs) ProtoMessage() {}
 
 func (x *NamedInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2656,7 @@ func (x *NamedInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedInputs.ProtoReflect.Descriptor instead.
 func (*NamedInputs) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NamedInputs) GetName() string {
@@ -2624,7 +2685,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2697,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2710,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Race) GetFromStep() uint32 {
@@ -2684,7 +2745,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2757,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2770,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{23}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Confirmed) GetSteps() []*StepRange {
@@ -2736,7 +2797,7 @@ type StepRange struct {
 
 func (x *StepRange) Reset() {
 	*x = StepRange{}
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2809,7 @@ func (x *StepRange) String() string {
 func (*StepRange) ProtoMessage() {}
 
 func (x *StepRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2822,7 @@ func (x *StepRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
 func (*StepRange) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{24}
+	return file_api_pilot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StepRange) GetFirst() uint32 {
@@ -2792,7 +2853,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2865,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2878,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{25}
+	return file_api_pilot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -2875,7 +2936,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2948,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2961,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{26}
+	return file_api_pilot_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -2991,7 +3052,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3064,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3077,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{27}
+	return file_api_pilot_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -3051,7 +3112,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[28]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3124,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[28]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3137,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{28}
+	return file_api_pilot_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -3103,7 +3164,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[29]
+	mi := &file_api_pilot_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3176,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[29]
+	mi := &file_api_pilot_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3189,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{29}
+	return file_api_pilot_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -3153,7 +3214,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[30]
+	mi := &file_api_pilot_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3226,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[30]
+	mi := &file_api_pilot_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3239,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{30}
+	return file_api_pilot_proto_rawDescGZIP(), []int{31}
 }
 
 type PullRequest struct {
@@ -3195,7 +3256,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[31]
+	mi := &file_api_pilot_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3268,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[31]
+	mi := &file_api_pilot_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3281,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{31}
+	return file_api_pilot_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -3278,7 +3339,7 @@ type AliveRequest struct {
 
 func (x *AliveRequest) Reset() {
 	*x = AliveRequest{}
-	mi := &file_api_pilot_proto_msgTypes[32]
+	mi := &file_api_pilot_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3351,7 @@ func (x *AliveRequest) String() string {
 func (*AliveRequest) ProtoMessage() {}
 
 func (x *AliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[32]
+	mi := &file_api_pilot_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3364,7 @@ func (x *AliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AliveRequest.ProtoReflect.Descriptor instead.
 func (*AliveRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{32}
+	return file_api_pilot_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AliveRequest) GetRelaySession() string {
@@ -3345,7 +3406,7 @@ type AliveResponse struct {
 
 func (x *AliveResponse) Reset() {
 	*x = AliveResponse{}
-	mi := &file_api_pilot_proto_msgTypes[33]
+	mi := &file_api_pilot_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3418,7 @@ func (x *AliveResponse) String() string {
 func (*AliveResponse) ProtoMessage() {}
 
 func (x *AliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[33]
+	mi := &file_api_pilot_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3431,7 @@ func (x *AliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AliveResponse.ProtoReflect.Descriptor instead.
 func (*AliveResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{33}
+	return file_api_pilot_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AliveResponse) GetGeneration() uint64 {
@@ -3398,7 +3459,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[34]
+	mi := &file_api_pilot_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3471,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[34]
+	mi := &file_api_pilot_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3484,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{34}
+	return file_api_pilot_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -3457,7 +3518,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[35]
+	mi := &file_api_pilot_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3530,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[35]
+	mi := &file_api_pilot_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3543,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{35}
+	return file_api_pilot_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -3512,7 +3573,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[36]
+	mi := &file_api_pilot_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3585,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[36]
+	mi := &file_api_pilot_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3598,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{36}
+	return file_api_pilot_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -3573,7 +3634,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[37]
+	mi := &file_api_pilot_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3646,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[37]
+	mi := &file_api_pilot_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3659,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{37}
+	return file_api_pilot_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -3794,11 +3855,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\r.tess.v1.NodeR\x05nodes\"E\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
-	"\bend_step\x18\x02 \x01(\rR\aendStep\"\xfe\x04\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\"\xaf\x05\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
-	"\x04stop\x18\x03 \x03(\v2\x12.tess.v1.AttemptIDR\x04stop\x12,\n" +
+	"\x04stop\x18\x03 \x03(\v2\x12.tess.v1.AttemptIDR\x04stop\x12/\n" +
+	"\tlast_logs\x18\xa2\a \x03(\v2\x11.tess.v1.LastLogsR\blastLogs\x12,\n" +
 	"\asettled\x18\x04 \x03(\v2\x12.tess.v1.AttemptIDR\asettled\x120\n" +
 	"\tcommitted\x18\x16 \x03(\v2\x12.tess.v1.AttemptIDR\tcommitted\x120\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x18\n" +
@@ -3813,7 +3875,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04kept\x180 \x03(\v2\x12.tess.v1.AttemptIDR\x04kept\x12,\n" +
 	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandoutsB\f\n" +
 	"\n" +
-	"_to_centre\"\x80\n" +
+	"_to_centre\"N\n" +
+	"\bLastLogs\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x1e\n" +
+	"\n" +
+	"capability\x18\x02 \x01(\tR\n" +
+	"capability\"\x80\n" +
 	"\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
@@ -4030,7 +4097,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),          // 0: tess.v1.Trouble
 	(Outcome)(0),          // 1: tess.v1.Outcome
@@ -4052,137 +4119,140 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Nodes)(nil),         // 17: tess.v1.Nodes
 	(*Trim)(nil),          // 18: tess.v1.Trim
 	(*SyncResponse)(nil),  // 19: tess.v1.SyncResponse
-	(*Binding)(nil),       // 20: tess.v1.Binding
-	(*Reuse)(nil),         // 21: tess.v1.Reuse
-	(*Offer)(nil),         // 22: tess.v1.Offer
-	(*Reused)(nil),        // 23: tess.v1.Reused
-	(*SameSteps)(nil),     // 24: tess.v1.SameSteps
-	(*Seeds)(nil),         // 25: tess.v1.Seeds
-	(*NamedInputs)(nil),   // 26: tess.v1.NamedInputs
-	(*Race)(nil),          // 27: tess.v1.Race
-	(*Confirmed)(nil),     // 28: tess.v1.Confirmed
-	(*StepRange)(nil),     // 29: tess.v1.StepRange
-	(*Shown)(nil),         // 30: tess.v1.Shown
-	(*Resume)(nil),        // 31: tess.v1.Resume
-	(*PushRequest)(nil),   // 32: tess.v1.PushRequest
-	(*Hangup)(nil),        // 33: tess.v1.Hangup
-	(*Ask)(nil),           // 34: tess.v1.Ask
-	(*PushResponse)(nil),  // 35: tess.v1.PushResponse
-	(*PullRequest)(nil),   // 36: tess.v1.PullRequest
-	(*AliveRequest)(nil),  // 37: tess.v1.AliveRequest
-	(*AliveResponse)(nil), // 38: tess.v1.AliveResponse
-	(*PullResponse)(nil),  // 39: tess.v1.PullResponse
-	(*Answer)(nil),        // 40: tess.v1.Answer
-	(*LineCall)(nil),      // 41: tess.v1.LineCall
-	(*LineReply)(nil),     // 42: tess.v1.LineReply
-	nil,                   // 43: tess.v1.Piece.CachesEntry
-	nil,                   // 44: tess.v1.Binding.LabelsEntry
-	nil,                   // 45: tess.v1.Binding.MetaEntry
-	nil,                   // 46: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),     // 47: tess.v1.Resources
-	(*Peeked)(nil),        // 48: tess.v1.Peeked
-	(*AttemptID)(nil),     // 49: tess.v1.AttemptID
-	(*Selection)(nil),     // 50: tess.v1.Selection
-	(*Stored)(nil),        // 51: tess.v1.Stored
-	(*Node)(nil),          // 52: tess.v1.Node
-	(*Directory)(nil),     // 53: tess.v1.Directory
-	(*Peek)(nil),          // 54: tess.v1.Peek
-	(*Program)(nil),       // 55: tess.v1.Program
-	(*Needs)(nil),         // 56: tess.v1.Needs
-	(*Input)(nil),         // 57: tess.v1.Input
-	(*Claims)(nil),        // 58: tess.v1.Claims
+	(*LastLogs)(nil),      // 20: tess.v1.LastLogs
+	(*Binding)(nil),       // 21: tess.v1.Binding
+	(*Reuse)(nil),         // 22: tess.v1.Reuse
+	(*Offer)(nil),         // 23: tess.v1.Offer
+	(*Reused)(nil),        // 24: tess.v1.Reused
+	(*SameSteps)(nil),     // 25: tess.v1.SameSteps
+	(*Seeds)(nil),         // 26: tess.v1.Seeds
+	(*NamedInputs)(nil),   // 27: tess.v1.NamedInputs
+	(*Race)(nil),          // 28: tess.v1.Race
+	(*Confirmed)(nil),     // 29: tess.v1.Confirmed
+	(*StepRange)(nil),     // 30: tess.v1.StepRange
+	(*Shown)(nil),         // 31: tess.v1.Shown
+	(*Resume)(nil),        // 32: tess.v1.Resume
+	(*PushRequest)(nil),   // 33: tess.v1.PushRequest
+	(*Hangup)(nil),        // 34: tess.v1.Hangup
+	(*Ask)(nil),           // 35: tess.v1.Ask
+	(*PushResponse)(nil),  // 36: tess.v1.PushResponse
+	(*PullRequest)(nil),   // 37: tess.v1.PullRequest
+	(*AliveRequest)(nil),  // 38: tess.v1.AliveRequest
+	(*AliveResponse)(nil), // 39: tess.v1.AliveResponse
+	(*PullResponse)(nil),  // 40: tess.v1.PullResponse
+	(*Answer)(nil),        // 41: tess.v1.Answer
+	(*LineCall)(nil),      // 42: tess.v1.LineCall
+	(*LineReply)(nil),     // 43: tess.v1.LineReply
+	nil,                   // 44: tess.v1.Piece.CachesEntry
+	nil,                   // 45: tess.v1.Binding.LabelsEntry
+	nil,                   // 46: tess.v1.Binding.MetaEntry
+	nil,                   // 47: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),     // 48: tess.v1.Resources
+	(*Peeked)(nil),        // 49: tess.v1.Peeked
+	(*AttemptID)(nil),     // 50: tess.v1.AttemptID
+	(*Selection)(nil),     // 51: tess.v1.Selection
+	(*Stored)(nil),        // 52: tess.v1.Stored
+	(*Node)(nil),          // 53: tess.v1.Node
+	(*Directory)(nil),     // 54: tess.v1.Directory
+	(*Peek)(nil),          // 55: tess.v1.Peek
+	(*Program)(nil),       // 56: tess.v1.Program
+	(*Needs)(nil),         // 57: tess.v1.Needs
+	(*Input)(nil),         // 58: tess.v1.Input
+	(*Claims)(nil),        // 59: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	47, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	48, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	10, // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	13, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	48, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	49, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
 	9,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
 	7,  // 7: tess.v1.SyncRequest.local:type_name -> tess.v1.Local
 	13, // 8: tess.v1.Local.entrusted:type_name -> tess.v1.Report
-	47, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
-	49, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
-	50, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
-	49, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	48, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
+	50, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
+	51, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
+	50, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	4,  // 13: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	12, // 14: tess.v1.Held.usage:type_name -> tess.v1.Usage
 	11, // 15: tess.v1.Held.pace:type_name -> tess.v1.Pace
-	23, // 16: tess.v1.Usage.reused:type_name -> tess.v1.Reused
-	29, // 17: tess.v1.Usage.failed_run:type_name -> tess.v1.StepRange
-	49, // 18: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	24, // 16: tess.v1.Usage.reused:type_name -> tess.v1.Reused
+	30, // 17: tess.v1.Usage.failed_run:type_name -> tess.v1.StepRange
+	50, // 18: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	1,  // 19: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
 	2,  // 20: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	51, // 21: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	52, // 21: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	12, // 22: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	8,  // 23: tess.v1.Report.parked:type_name -> tess.v1.Parked
 	3,  // 24: tess.v1.Report.fault:type_name -> tess.v1.Fault
 	15, // 25: tess.v1.Report.part:type_name -> tess.v1.Part
 	14, // 26: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	43, // 27: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	44, // 27: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
 	15, // 28: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	52, // 29: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	49, // 30: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	20, // 31: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	49, // 32: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	49, // 33: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	49, // 34: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	53, // 35: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	49, // 36: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	54, // 37: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	18, // 38: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	49, // 39: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
-	20, // 40: tess.v1.SyncResponse.handouts:type_name -> tess.v1.Binding
-	49, // 41: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	55, // 42: tess.v1.Binding.program:type_name -> tess.v1.Program
-	56, // 43: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	57, // 44: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	57, // 45: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	31, // 46: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	44, // 47: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	57, // 48: tess.v1.Binding.image:type_name -> tess.v1.Input
-	30, // 49: tess.v1.Binding.software:type_name -> tess.v1.Shown
-	16, // 50: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	28, // 51: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	50, // 52: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
-	31, // 53: tess.v1.Binding.fork:type_name -> tess.v1.Resume
-	27, // 54: tess.v1.Binding.race:type_name -> tess.v1.Race
-	21, // 55: tess.v1.Binding.reuse:type_name -> tess.v1.Reuse
-	45, // 56: tess.v1.Binding.meta:type_name -> tess.v1.Binding.MetaEntry
-	25, // 57: tess.v1.Binding.seeds:type_name -> tess.v1.Seeds
-	26, // 58: tess.v1.Binding.with:type_name -> tess.v1.NamedInputs
-	26, // 59: tess.v1.Binding.friends:type_name -> tess.v1.NamedInputs
-	22, // 60: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
-	23, // 61: tess.v1.Offer.work:type_name -> tess.v1.Reused
-	51, // 62: tess.v1.Offer.stored:type_name -> tess.v1.Stored
-	24, // 63: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
-	57, // 64: tess.v1.NamedInputs.inputs:type_name -> tess.v1.Input
-	29, // 65: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	57, // 66: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	46, // 67: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	52, // 68: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	34, // 69: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	33, // 70: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	58, // 71: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 72: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	38, // 73: tess.v1.AliveRequest.complete_to:type_name -> tess.v1.AliveResponse
-	40, // 74: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	19, // 75: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 76: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	19, // 77: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	17, // 78: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	32, // 79: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	36, // 80: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	37, // 81: tess.v1.Dispatch.Alive:input_type -> tess.v1.AliveRequest
-	35, // 82: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	39, // 83: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	38, // 84: tess.v1.Dispatch.Alive:output_type -> tess.v1.AliveResponse
-	82, // [82:85] is the sub-list for method output_type
-	79, // [79:82] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	53, // 29: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	50, // 30: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	21, // 31: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	50, // 32: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	20, // 33: tess.v1.SyncResponse.last_logs:type_name -> tess.v1.LastLogs
+	50, // 34: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	50, // 35: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	54, // 36: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	50, // 37: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	55, // 38: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	18, // 39: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	50, // 40: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
+	21, // 41: tess.v1.SyncResponse.handouts:type_name -> tess.v1.Binding
+	50, // 42: tess.v1.LastLogs.id:type_name -> tess.v1.AttemptID
+	50, // 43: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	56, // 44: tess.v1.Binding.program:type_name -> tess.v1.Program
+	57, // 45: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	58, // 46: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	58, // 47: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	32, // 48: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	45, // 49: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	58, // 50: tess.v1.Binding.image:type_name -> tess.v1.Input
+	31, // 51: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	16, // 52: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	29, // 53: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	51, // 54: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
+	32, // 55: tess.v1.Binding.fork:type_name -> tess.v1.Resume
+	28, // 56: tess.v1.Binding.race:type_name -> tess.v1.Race
+	22, // 57: tess.v1.Binding.reuse:type_name -> tess.v1.Reuse
+	46, // 58: tess.v1.Binding.meta:type_name -> tess.v1.Binding.MetaEntry
+	26, // 59: tess.v1.Binding.seeds:type_name -> tess.v1.Seeds
+	27, // 60: tess.v1.Binding.with:type_name -> tess.v1.NamedInputs
+	27, // 61: tess.v1.Binding.friends:type_name -> tess.v1.NamedInputs
+	23, // 62: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
+	24, // 63: tess.v1.Offer.work:type_name -> tess.v1.Reused
+	52, // 64: tess.v1.Offer.stored:type_name -> tess.v1.Stored
+	25, // 65: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
+	58, // 66: tess.v1.NamedInputs.inputs:type_name -> tess.v1.Input
+	30, // 67: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	58, // 68: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	47, // 69: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	53, // 70: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	35, // 71: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	34, // 72: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	59, // 73: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 74: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	39, // 75: tess.v1.AliveRequest.complete_to:type_name -> tess.v1.AliveResponse
+	41, // 76: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	19, // 77: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 78: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	19, // 79: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	17, // 80: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	33, // 81: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	37, // 82: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	38, // 83: tess.v1.Dispatch.Alive:input_type -> tess.v1.AliveRequest
+	36, // 84: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	40, // 85: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	39, // 86: tess.v1.Dispatch.Alive:output_type -> tess.v1.AliveResponse
+	84, // [84:87] is the sub-list for method output_type
+	81, // [81:84] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -4202,7 +4272,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

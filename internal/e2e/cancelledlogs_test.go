@@ -1,23 +1,49 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestACancelledJobKeepsItsLogs(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
-	task := g.Run("submit", "--", "sh", "-c", "echo so far; sleep 3000")
-	logs := func() string {
-		printed, _ := g.Command(t.Context(), "logs", task+".0").CombinedOutput()
-		return string(printed)
+	task := g.Run("submit", "--count", "2", "--", "sh", "-c", "echo so far $TESS_JOB; echo warned >&2; sleep 3000")
+	for job, target := range []string{task + ".0", task} { // one of a task that goes on, and then the rest
+		name, want := fmt.Sprint(task, ".", job), fmt.Sprintf("so far %d\nwarned", job)
+		g.Eventually("its live log", func() bool { printed, _, _ := g.Try("logs", name); return strings.Contains(printed, want) })
+		g.Run("cancel", target)
+		if got := g.Run("logs", name); got != want {
+			t.Errorf("the log of job %s is %q", name, got)
+		}
 	}
-	g.Eventually("its live log", func() bool { return strings.Contains(logs(), "so far\n") })
-	g.Run("cancel", task)
-	after := logs()
-	bugtest.Shows(t, strings.Contains(after, "stored nothing"), "3332: a cancelled attempt stores no logs", after)
+	g.Run("submit", "--wait", "--", "true")
+	if got := g.Run("logs", task); strings.Count(got, "so far") != 2 {
+		t.Errorf("the task's logs are %q", got)
+	}
+	g.Run("rm", task)
+}
+
+func TestTheLogsOfAProgramThatGoesOnFromALiveSaveAreNeverSpliced(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	// It fails once it has saved and gone on, so its next try repeats a line.
+	const script = `[ -e state ] || { echo 1; trap 'echo >new; mv new state' USR1; until [ -e state ]; do sleep 0.05; done; trap '' USR1; }
+echo 2; [ $TESS_ATTEMPT != 1 ] || { sleep 3; exit 1; }`
+	task := g.Run("submit", "--checkpoint", "state", "--save-signal", "USR1", "--save-every", "2s", "--discard-files", "--wait", "--", "sh", "-c", script)
+	dir := t.TempDir()
+	g.Run("get", task, dir)
+	first, second := must(os.ReadFile(filepath.Join(dir, "0/stdout/001"))), must(os.ReadFile(filepath.Join(dir, "0/stdout/002")))
+	if got := g.Run("logs", "--stdout", task); !strings.HasPrefix(string(first), "1\n") || string(second) != "2\n" || got != string(first)+api.LogSeam+"2" {
+		t.Errorf("the runs printed %q and %q, and logs prints %q", first, second, got)
+	}
+	if _, said, code := g.Try("submit", "--input-task", task, "--glob", "stdout", "--wait", "--", "cat", "{input}"); code == 0 || !strings.Contains(said, "--save-signal") {
+		t.Errorf("a task over that log exits %d: %s", code, said)
+	}
 }

@@ -185,7 +185,6 @@ type action struct {
 	Task               uint64
 	Job                *uint32
 	Cancelled          bool // a retry takes those too
-	LosesLogs          bool // of the jobs that are running
 }
 
 // actions lists what can be done to a task that has these counts of jobs, or to one job of it.
@@ -198,7 +197,7 @@ func actions(s *api.TaskStatus, job *uint32) (all []action) {
 			return
 		}
 		// The key makes a second click on the same button harmless.
-		all = append(all, action{verb, label, client.NewKey(), s.GetTask(), job, cancelled, verb == "cancel" && s.GetRunning() > 0})
+		all = append(all, action{verb, label, client.NewKey(), s.GetTask(), job, cancelled})
 	}
 	if s.GetFailed() > 0 {
 		offer("retry", "Retry %s failed job", s.GetFailed(), false)

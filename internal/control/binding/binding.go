@@ -99,7 +99,7 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 		if job.Saves && len(binding.GetProgram().GetMerge()) > 0 && !piece.Merges() { // it may leave a part, whose steps each have the cap
 			steps = min(int64(piece.End-piece.First), math.MaxInt64/2/settings.GetMaxOutputBytes())
 		}
-		output.MaxBytes = max(steps, 1)*settings.GetMaxOutputBytes() + 2*settings.GetMaxLogBytes() + 1<<20
+		output.MaxBytes = max(steps, 1)*settings.GetMaxOutputBytes() + b.roomForLogs()
 	}
 	b.batch.Sign(&binding.OutputCapability, auth.Store, output)
 	// Any output may have to be parked on the caches.

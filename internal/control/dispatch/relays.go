@@ -123,7 +123,7 @@ func (s *Service) vet(report *api.Report) {
 	report.LostParts = report.GetLostParts()[:min(len(report.GetLostParts()), 2*api.MaxPieces)]
 	var stored *api.Stored
 	if claimed := report.GetStored(); claimed != nil {
-		if err := s.cfg.Node.Keys.CheckStored(claimed, api.AttemptObject(report.GetId())); err == nil {
+		if err := s.cfg.Node.Keys.CheckStored(claimed, objectOf(report)); err == nil {
 			stored = &api.Stored{Object: claimed.GetObject(), ManifestHash: claimed.GetManifestHash(), Size: claimed.GetSize()}
 			if listed := auth.ListBytes(claimed) - freeListBytes; listed > 0 {
 				stored.ListBytes = listed
@@ -216,10 +216,16 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 			}
 			bytes += proto.Size(a.response)
 			builder := builders[a.session.GetId()]
-			if builder == nil && len(a.bind) > 0 {
+			if builder == nil && len(a.bind)+len(a.response.GetStop()) > 0 {
 				builder = binding.NewBuilder(db, s.cfg.Node.Keys.For(a.session), s.cfg.Node.Directory())
 				builder.Nodes = nodes
 				builders[a.session.GetId()] = builder
+			}
+			if stop := a.response.GetStop(); len(stop) > 0 && s.cfg.Known(queue.Ruled) {
+				var err error
+				if a.response.LastLogs, err = builder.LastLogs(a.to.id, stop); err != nil {
+					return err
+				}
 			}
 			for i, id := range a.bind {
 				if i > 0 && full() {

@@ -21,7 +21,18 @@ func (r *reconciler) logStays(p *pilot) {
 	}
 	for _, report := range p.request.GetReports() {
 		stay(report.GetId(), report.GetUsage().GetWallS(), report.GetUsage())
+		if objectOf(report) == api.LastLogsObject(report.GetId()) && r.Known(queue.Ruled) {
+			r.log(&queue.Op{Stay: &queue.Stay{Id: report.GetId(), Incarnation: p.id, WallS: report.GetUsage().GetWallS(), Logs: report.GetStored()}}, nil)
+		}
 	}
+}
+
+// objectOf is the object that a report may name.
+func objectOf(report *api.Report) string {
+	if report.GetOutcome() == api.Outcome_OUTCOME_STOPPED && report.GetStored().GetObject() == api.LastLogsObject(report.GetId()) {
+		return report.GetStored().GetObject()
+	}
+	return api.AttemptObject(report.GetId())
 }
 
 func (r *reconciler) logStay(p *pilot, id *api.AttemptID, wall, saved float64) {

@@ -74,7 +74,7 @@ func claimedUploads(r pebble.Reader) (map[uint64]bool, error) {
 // objects that nothing does, and so nothing can remove. A piece's part does not count, since it can be made again.
 func Refers(r pebble.Reader, object string) (bool, error) {
 	if h, run, err := Maker(r, object); h != nil {
-		return !h.GetRemoved() && run != nil && (run.Live() || run.GetAttempt().GetStored() != nil), err
+		return !h.GetRemoved() && run != nil && (run.Live() || run.GetAttempt().GetStored().GetObject() == object), err
 	}
 	if id := uploadID(object); id != 0 {
 		return record.Get(r, uploadKey(id), &Reservation{})
@@ -92,7 +92,7 @@ func Maker(r pebble.Reader, object string) (h *History, maker *Run, err error) {
 	h = &History{}
 	_, err = record.Get(r, jobsKey(task).U32(job), h)
 	for _, run := range h.GetRuns() {
-		if api.AttemptObject(run.GetAttempt().GetId()) == object && maker.GetAttempt().GetStored() == nil {
+		if id := run.GetAttempt().GetId(); (api.AttemptObject(id) == object || api.LastLogsObject(id) == object) && maker.GetAttempt().GetStored() == nil {
 			maker = run
 		}
 	}

@@ -1674,6 +1674,7 @@ type Stay struct {
 	SavedS        float64                `protobuf:"fixed64,4,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // how much of its job was saved by then
 	CpuS          float64                `protobuf:"fixed64,5,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`       // that it had used when it was stopped with no report; the leader says so once
 	Tells         bool                   `protobuf:"varint,6,opt,name=tells,proto3" json:"tells,omitempty"`                  // saved_s is to be kept for the job's later attempts
+	Logs          *api.Stored            `protobuf:"bytes,930,opt,name=logs,proto3" json:"logs,omitempty"`                   // that it has stored since it was cancelled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1748,6 +1749,13 @@ func (x *Stay) GetTells() bool {
 		return x.Tells
 	}
 	return false
+}
+
+func (x *Stay) GetLogs() *api.Stored {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
 }
 
 // Lent adds to the time that a site's pilots have offered, busy or not.
@@ -5614,14 +5622,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04Fail\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa7\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xcd\x01\n" +
 	"\x04Stay\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x06wall_s\x18\x03 \x01(\x01R\x05wallS\x12\x17\n" +
 	"\asaved_s\x18\x04 \x01(\x01R\x06savedS\x12\x13\n" +
 	"\x05cpu_s\x18\x05 \x01(\x01R\x04cpuS\x12\x14\n" +
-	"\x05tells\x18\x06 \x01(\bR\x05tells\"1\n" +
+	"\x05tells\x18\x06 \x01(\bR\x05tells\x12$\n" +
+	"\x04logs\x18\xa2\a \x01(\v2\x0f.tess.v1.StoredR\x04logs\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
 	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\x8b\x02\n" +
@@ -6091,18 +6100,18 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*api.AttemptID)(nil),    // 63: tess.v1.AttemptID
 	(api.Cause)(0),           // 64: tess.v1.Cause
 	(*api.StockedJobs)(nil),  // 65: tess.v1.StockedJobs
-	(*api.Attempt)(nil),      // 66: tess.v1.Attempt
-	(*api.Resources)(nil),    // 67: tess.v1.Resources
-	(*api.Lineage)(nil),      // 68: tess.v1.Lineage
-	(*api.File)(nil),         // 69: tess.v1.File
-	(*api.Needs)(nil),        // 70: tess.v1.Needs
-	(*api.Reused)(nil),       // 71: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 72: tess.v1.TaskSpec
-	(*api.Seeds)(nil),        // 73: tess.v1.Seeds
-	(api.Outcome)(0),         // 74: tess.v1.Outcome
-	(*api.Omission)(nil),     // 75: tess.v1.Omission
-	(*api.Part)(nil),         // 76: tess.v1.Part
-	(*api.Stored)(nil),       // 77: tess.v1.Stored
+	(*api.Stored)(nil),       // 66: tess.v1.Stored
+	(*api.Attempt)(nil),      // 67: tess.v1.Attempt
+	(*api.Resources)(nil),    // 68: tess.v1.Resources
+	(*api.Lineage)(nil),      // 69: tess.v1.Lineage
+	(*api.File)(nil),         // 70: tess.v1.File
+	(*api.Needs)(nil),        // 71: tess.v1.Needs
+	(*api.Reused)(nil),       // 72: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 73: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 74: tess.v1.Seeds
+	(api.Outcome)(0),         // 75: tess.v1.Outcome
+	(*api.Omission)(nil),     // 76: tess.v1.Omission
+	(*api.Part)(nil),         // 77: tess.v1.Part
 	(*api.SoftwareInfo)(nil), // 78: tess.v1.SoftwareInfo
 	(*api.Upload)(nil),       // 79: tess.v1.Upload
 	(*catalog.Header)(nil),   // 80: tess.catalog.v1.Header
@@ -6154,61 +6163,62 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	62, // 43: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
 	63, // 44: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
 	63, // 45: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	66, // 46: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	67, // 47: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	26, // 48: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	23, // 49: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	24, // 50: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	68, // 51: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	23, // 52: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	24, // 53: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	26, // 54: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	68, // 55: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	27, // 56: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
-	69, // 57: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	70, // 58: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	57, // 59: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	58, // 60: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	71, // 61: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
-	59, // 62: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
-	72, // 63: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	60, // 64: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	3,  // 65: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	73, // 66: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
-	27, // 67: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
-	29, // 68: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	74, // 69: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	19, // 70: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	29, // 71: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	75, // 72: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	31, // 73: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	76, // 74: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	30, // 75: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 76: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	77, // 77: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	36, // 78: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	69, // 79: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	78, // 80: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	79, // 81: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	38, // 82: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	69, // 83: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	73, // 84: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	73, // 85: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
-	61, // 86: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
-	80, // 87: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
-	47, // 88: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	77, // 89: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	49, // 90: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	77, // 91: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	55, // 92: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	73, // 93: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	73, // 94: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	52, // 95: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	66, // 46: tess.queue.v1.Stay.logs:type_name -> tess.v1.Stored
+	67, // 47: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	68, // 48: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	26, // 49: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	23, // 50: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	24, // 51: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	69, // 52: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	23, // 53: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	24, // 54: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	26, // 55: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	69, // 56: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	27, // 57: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
+	70, // 58: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	71, // 59: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	57, // 60: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	58, // 61: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	72, // 62: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	59, // 63: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
+	73, // 64: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	60, // 65: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	3,  // 66: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	74, // 67: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	27, // 68: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
+	29, // 69: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	75, // 70: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	19, // 71: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	29, // 72: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	76, // 73: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	31, // 74: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	77, // 75: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	30, // 76: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 77: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	66, // 78: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	36, // 79: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	70, // 80: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	78, // 81: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	79, // 82: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	38, // 83: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	70, // 84: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	74, // 85: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	74, // 86: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	61, // 87: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
+	80, // 88: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
+	47, // 89: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	66, // 90: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	49, // 91: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	66, // 92: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	55, // 93: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	74, // 94: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	74, // 95: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	52, // 96: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }

@@ -26,6 +26,9 @@ func (s *step) stay(c *Stay) {
 	if i < 0 {
 		return
 	}
+	if at == absent || at.ended() {
+		s.keepLastLogs(h, i, c.GetLogs())
+	}
 	if at != absent {
 		s.creditSaved(t, h, i, c.GetSavedS())
 	}
@@ -71,4 +74,21 @@ func (s *step) creditSaved(t *task, h *History, i int, saved float64) {
 	s.Put(jobsKey(t.ID).U32(a.GetId().GetJob()), h)
 	useful := float64(min(wallSeconds(a), saved-before) * float64(max(run.GetResources().GetCores(), 1)))
 	s.book(t, a, &Account{UsefulS: useful, LostS: -useful})
+}
+
+// LacksLogs reports whether an attempt was stopped before it could store its logs.
+func (r *Run) LacksLogs() bool {
+	return r.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_STOPPED && r.GetAttempt().GetStored() == nil
+}
+
+// keepLastLogs gives an attempt of an ended job its logs, once. Whatever removes the job tombstones them too, sooner or later.
+func (s *step) keepLastLogs(h *History, i int, logs *api.Stored) {
+	run := proto.CloneOf(h.GetRuns()[i]) // the feed has shared the old one
+	id := run.GetAttempt().GetId()
+	if logs == nil || !run.LacksLogs() || h.GetRemoved() || logs.GetObject() != api.LastLogsObject(id) {
+		return
+	}
+	run.Attempt.Stored, h.Runs[i] = logs, run
+	s.Put(jobsKey(id.GetTask()).U32(id.GetJob()), h)
+	books{s}.free(id.GetTask(), -charged(logs))
 }

@@ -206,11 +206,7 @@ func (m *machine) evict(b *api.Binding, cue string, notice time.Duration, move b
 func (o outcome) gives(want map[string]string) {
 	o.t.Helper()
 	got := maps.Clone(o.files)
-	for _, name := range []string{"stdout", "stderr"} {
-		if _, ok := want[name]; !ok {
-			delete(got, name)
-		}
-	}
+	maps.DeleteFunc(got, func(name, _ string) bool { _, wanted := want[name]; return !wanted && api.LogStream(name) != "" })
 	if o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || !maps.Equal(got, want) {
 		o.t.Errorf("%v %s\n got %.300q\nwant %.300q", o.GetOutcome(), o.GetReason(), o.files, want)
 	}

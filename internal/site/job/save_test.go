@@ -96,7 +96,7 @@ until [ $n = 2 ]; do sleep 0.01; done
 sleep 1; echo torn > ckpt/n; sleep 0.5; rm ckpt/n; exec > ckpt/n; echo torn; sleep 1; echo cue >&2; sleep 600`)
 	o := m.reclaim(b, "cue", 0)
 	o.ends(reclaimedOutcome, "reclaimed")
-	m.run(b).gives(map[string]string{"out": "2\n", "stdout": "start 0\nstart 2\n"})
+	m.run(b).gives(map[string]string{"out": "2\n", "stdout/001": "start 0\n", "stdout/002": "start 2\n"})
 }
 
 func TestLiveSaverStillSavesOnNotice(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -201,7 +200,8 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 	for _, id := range resp.GetCommitted() {
 		l.discardSaves(ctx, id)
 	}
-	for _, id := range slices.Concat(resp.GetStop(), resp.GetSettled()) {
+	l.stop(resp.GetStop(), resp.GetLastLogs())
+	for _, id := range resp.GetSettled() {
 		l.forget(id)
 	}
 	for _, id := range resp.GetDisplace() {

@@ -35,10 +35,13 @@ type slot struct {
 	result    *storeclient.Letter // of a success that it is storing
 	trimmedTo uint32              // as last asked
 	news      *time.Timer         // pending word of a change that may not last
+
+	logsCapability string // set once it has been cancelled; see api.LastLogs
 }
 
 func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	s := &slot{binding: b, changed: l.changed, began: time.Now(), brief: l.uplink.lease() / 100, phase: api.Held_PHASE_RUNNING}
+	life := ctx
 	ctx, s.stop = context.WithCancel(ctx)
 	s.eviction = newEviction(ctx, l.notice)
 	vacate := func() {}
@@ -75,6 +78,7 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 			l.yieldSaves(ctx, b, report)
 		}
 		if ctx.Err() != nil {
+			l.storeLastLogs(life, s)
 			return
 		}
 		if !didItsWork(report) {
@@ -196,6 +200,9 @@ func (s *slot) describe(req *api.SyncRequest) {
 	}
 	if s.report != nil {
 		req.Reports = append(req.Reports, s.report)
+		return
+	}
+	if s.logsCapability != "" { // or the leader would answer at once, again and again
 		return
 	}
 	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo}
