@@ -28,10 +28,11 @@ type Fence struct {
 	account  int
 	listener int
 
-	mu     sync.Mutex
-	latest map[int]*attempt // by thread
-	woken  map[int]func()   // see Interrupted
-	own    map[int]bool     // the threads that have been let make their own calls
+	mu       sync.Mutex
+	latest   map[int]*attempt // by thread
+	woken    map[int]func()   // see Interrupted
+	own      map[int]bool     // the threads that have been let make their own calls
+	untraced *sends
 }
 
 // An attempt is a call that the fence makes for a thread. It outlasts a signal that interrupts the thread's wait,
@@ -253,6 +254,9 @@ func (f *Fence) attemptFor(n *notification) (a *attempt, fresh bool, err error) 
 		} else if again {
 			doubt()
 		}
+	}
+	if err == nil && (!same || last.told) {
+		err = f.untraced.admit(thread, r)
 	}
 	if err != nil || same && !last.told {
 		_ = unix.Close(socket)

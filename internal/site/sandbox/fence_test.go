@@ -233,18 +233,10 @@ import ctypes; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); socket.socket().connect((
 
 // Most signals come too early or too late to have the kernel drop an answer, so this can pass by luck, but not fail by it.
 func TestNoSendOfAnI386ProgramIsMadeTwiceUnseen(t *testing.T) {
-	if runtime.GOARCH != "amd64" {
-		t.Skip("only such a program has the fence send for it")
-	}
 	barred, _ := mock(t, "127.0.0.1")
 	c := fenced(t, barred)
 	needTracing(t, c)
-	build := exec.CommandContext(t.Context(), "go", "build", "-o", c.Work()+"/sender", "./testdata/sender")
-	build.Env = append(os.Environ(), "GOARCH=386", "CGO_ENABLED=0")
-	must(t, build.Run())
-	if err := exec.CommandContext(t.Context(), c.Work()+"/sender").Run(); err != nil {
-		t.Skipf("this machine cannot run such a program: %v", err)
-	}
+	buildFor386(t, c, "sender")
 	out, seen := watched(t, c, "./sender")
 	if t.Log(out, seen); out != "0" && !seen.Has(trace.FileFailed) {
 		t.Errorf("%s were", out)

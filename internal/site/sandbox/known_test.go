@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -28,24 +27,6 @@ func TestASwappedLinkThatNoProgramHasFollowed(t *testing.T) {
 	must(t, c.Ready())
 	relink(t, "v2", site+"/latest")
 	bugtest.Shows(t, c.Outdated(0) != nil, "2201: the sandbox is outdated", nil)
-}
-
-func TestASendersTimeoutThatAnIgnoredSignalRestarts(t *testing.T) {
-	if runtime.GOARCH != "amd64" {
-		t.Skip("calls are made again only on amd64")
-	}
-	c := acquire(t, newHost(t, Config{}), "ada")
-	needTracing(t, c)
-	out := saidByPython(t, c, `
-import signal, socket, struct, time
-ours, theirs = socket.socketpair(); ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", 2, 0))
-try:
-    while True: ours.send(bytes(4000), socket.MSG_DONTWAIT)
-except BlockingIOError: pass
-signal.signal(signal.SIGALRM, signal.SIG_IGN); began = time.monotonic(); signal.setitimer(signal.ITIMER_REAL, 1)
-try: ours.send(b"x")
-except BlockingIOError: print(time.monotonic() - began > 2.9)`)
-	bugtest.Shows(t, out == "True", "2291: the timeout starts anew", out)
 }
 
 func TestAMountThatHoldsTheFolderOfAPilotThatHasEnded(t *testing.T) {

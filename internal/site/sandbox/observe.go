@@ -36,6 +36,11 @@ func withLedger(env []string, dir string, traced bool) (_ []string, ledger strin
 // observe begins to look out for what happens to a program that is about to start, until done is called. It returns how to trace that, if at all.
 func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err error) {
 	if !d.Run.Traced {
+		if k.fence != nil {
+			k.fence.RefuseRepeats(func() {
+				raise(trace.FileFailed, "a 32-bit program has sent the same bytes twice, which tess cannot tell from a signal's repeat of one send unless it traces the job")
+			})
+		}
 		return nil, watchRoom(d.Dir), nil
 	}
 	var mu sync.Mutex
@@ -56,6 +61,7 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 	}
 	if k.fence != nil {
 		opts.Connecting = k.fence.Waits
+		k.fence.RefuseRepeats(nil)
 	}
 	if d.Run.Ledger != "" {
 		_ = RemoveAll(d.Run.Ledger) // whatever an earlier run has left there; if that stays, the next call fails

@@ -18,8 +18,8 @@ type call struct {
 	names []string
 	when  []seccomp.Test
 	scope scope // which must be asked for
-	// receives marks those that may wait for the socket in their first argument.
-	receives bool
+	// awaits is set for those that may wait for the socket in their first argument.
+	awaits readiness
 	// enter, if set, runs before the call, and reports whether its result matters.
 	enter func(*tracer, *thread) bool
 	// leave, if set, gets the result, which is negative for an error.
@@ -99,8 +99,8 @@ func (t *tracer) called(th *thread) bool {
 			th.args[i] = uint64(uint32(th.args[i]))
 		}
 	}
-	if c.receives && t.timesSockets && th.finishing == nil {
-		th.number, th.entered = uint64(info.result), time.Now()
+	if c.awaits != 0 && t.timesSockets && th.finishing == nil {
+		th.number, th.entered, th.awaits = uint64(info.result), time.Now(), c.awaits
 	}
 	if th.finishing != nil && t.goesOn(th) {
 		th.call = &call{leave: (*tracer).finish}
@@ -113,12 +113,14 @@ func (t *tracer) called(th *thread) bool {
 func (t *tracer) returned(th *thread) {
 	c := th.call
 	th.call = nil
-	if info, err := infoOf(th); err == nil && c != nil && info.op == unix.PTRACE_SYSCALL_INFO_EXIT {
-		if info.result == -int64(unix.EINTR) && !th.entered.IsZero() && th.outwait() {
-			return
-		}
-		c.leave(t, th, info.result)
+	info, err := infoOf(th)
+	if err != nil || info.op != unix.PTRACE_SYSCALL_INFO_EXIT {
+		return
 	}
+	if th.unmute(); c == nil || info.result == -int64(unix.EINTR) && !th.entered.IsZero() && th.outwait() {
+		return
+	}
+	c.leave(t, th, info.result)
 }
 
 // int returns an argument that is a C int.

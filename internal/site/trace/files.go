@@ -33,10 +33,10 @@ func fileCalls() []call {
 		return unix.SYS_GETRANDOM, [6]uint64{address, size, first[2]}
 	}}
 	return []call{
-		{names: strings.Fields("read"), receives: true, enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or(verified(0, atPosition, (*tracer).read))},
-		{names: strings.Fields("readv"), receives: true, enter: (*tracer).mayBeFile, leave: verified(0, atPosition, uses(0))},
-		{names: strings.Fields("recvfrom"), receives: true, when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, socketsCause(3)))},
-		{names: strings.Fields("recvmsg"), receives: true, when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, socketsCause(2)))},
+		{names: strings.Fields("read"), awaits: readable, enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or(verified(0, atPosition, (*tracer).read))},
+		{names: strings.Fields("readv"), awaits: readable, enter: (*tracer).mayBeFile, leave: verified(0, atPosition, uses(0))},
+		{names: strings.Fields("recvfrom"), awaits: readable, when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, socketsCause(3)))},
+		{names: strings.Fields("recvmsg"), awaits: readable, when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, socketsCause(2)))},
 		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: random.or(leftUnread(firstBuffer, bySignal))},
 		finished("write pwrite64", writes(oneBuffer)),
 		finished("writev", writes(listedBuffers)),

@@ -24,11 +24,14 @@ type finishing struct {
 	next      [6]uint64 // the arguments of the call that goes on
 	entered   bool      // the thread is in that call
 
+	since time.Time // when it last got anywhere
+
 	// The rest is set if that call is a poll: see outwait.
-	number   uint64 // of the first call
-	limit    time.Duration
-	since    time.Time
-	lastLook bool // it was made after the time had run out
+	awaits     readiness
+	number     uint64    // of the call that is to follow
+	afterwards [6]uint64 // and its arguments
+	limit      time.Duration
+	lastLook   bool // it was made after the time had run out
 }
 
 // A finisher says how a kind of call goes on.
@@ -83,20 +86,25 @@ func (how finisher) or(otherwise func(*tracer, *thread, int64)) func(*tracer, *t
 }
 
 // finish follows each part of a call that is being finished.
-func (*tracer) finish(th *thread, result int64) {
+func (t *tracer) finish(th *thread, result int64) {
 	f := th.finishing
 	if f.limit > 0 {
 		th.polled(result)
 		return
 	}
 	f.entered, f.done = false, f.done+uint64(max(result, 0))
+	if result > 0 {
+		f.since = time.Now()
+	}
 	address, size := bufferAfter(f.buffers, f.done)
 	again := f.how.least - min(size, f.how.least)
 	number, next := f.how.rest(f.first, address-again, size+again)
 	switch interrupted := isRestart(result) || result == -int64(unix.EINTR); {
 	case size > 0 && (result > 0 || interrupted):
 		f.done, f.next = f.done-again, next
-		f.registers.callAgain(th, number, next)
+		if sends := number == unix.SYS_SENDTO || number == unix.SYS_WRITE; !interrupted || !sends || !t.timesSockets || !th.poll(f, writable, number, next) {
+			f.registers.callAgain(th, number, next)
+		}
 	case result < 0 && number == unix.SYS_RECVFROM: // a socket tells its error once, and the next read would seem to be at its end
 		f.done = uint64(result)
 		th.endFinishing()

@@ -58,7 +58,7 @@ func newLauncher(filter *unix.SockFprog) (_ *launcher, err error) {
 	wait := l.add(unix.SYS_RECVFROM, socket, letter, 1, unwatched)
 	wait.ifZero = l.giveUp
 	l.start = l.try(unix.SYS_CLONE, asChild)
-	l.add(unix.SYS_SENDTO, socket, letter, 1).then(wait)
+	l.add(unix.SYS_SENDTO, socket, letter, 1, unix.MSG_DONTWAIT).then(wait)
 	if l.thread, err = spawn(asThread, l.steps[0]); err != nil {
 		l.close()
 		return nil, err

@@ -4,18 +4,25 @@ import "golang.org/x/sys/unix"
 
 const wideCode = 0x33 // __USER_CS
 
-// repeatCall has the kernel make a call again that has given EINTR, unless a handler runs first.
+// repeatCall has the kernel make a call again that has given EINTR, unless a handler runs first, and reports whether there was one.
 // The thread is stopped at a signal.
-func repeatCall(th *thread) {
+func repeatCall(th *thread) bool {
 	var regs unix.PtraceRegs
-	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) != nil || regs.Cs != wideCode || int64(regs.Rax) != -int64(unix.EINTR) || isTimed(&regs) {
-		return
+	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) != nil {
+		return false
 	}
-	if call := int64(regs.Orig_rax); call >= 0 && call != unix.SYS_CLOSE && call != unix.SYS_CONNECT { // those two have had their effect
-		regs.Rax = restartUnlessHandled
-		_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &regs)
+	call, result, closes, connects := int64(regs.Orig_rax), int64(regs.Rax), int64(unix.SYS_CLOSE), int64(unix.SYS_CONNECT)
+	if regs.Cs != wideCode {
+		call, result, closes, connects = int64(int32(call)), int64(int32(result)), 6, 362
 	}
+	if result != -int64(unix.EINTR) || call < 0 || call == closes || call == connects { // those two have had their effect
+		return false
+	}
+	regs.Rax = restartUnlessHandled
+	return fetch(unix.PTRACE_SETREGS, th.id, 0, &regs) == nil
 }
+
+func cannotRepeat(*thread) bool { return false }
 
 // repeatConnect is for a thread that is stopped at a signal. See Options.Connecting.
 func repeatConnect(th *thread, waits func(thread int) bool) {
@@ -32,24 +39,6 @@ func wasSending(th *thread) bool {
 	var regs unix.PtraceRegs
 	return fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) == nil && regs.Cs != wideCode && regs.Orig_rax == socketcall &&
 		isRestart(int64(int32(regs.Rax))) && (regs.Rbx == sendto || regs.Rbx == sendmsg || regs.Rbx == sendmmsg)
-}
-
-// isTimed reports whether a call is given a time to wait. That would start anew at each signal, so that an event loop's timers might never fire.
-func isTimed(regs *unix.PtraceRegs) bool {
-	const withTimeout = 1 << 3 // IORING_ENTER_EXT_ARG
-	switch regs.Orig_rax {
-	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
-		return int32(regs.R10) >= 0
-	case unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
-		return regs.R10 != 0
-	case unix.SYS_RT_SIGTIMEDWAIT:
-		return regs.Rdx != 0
-	case unix.SYS_IO_GETEVENTS:
-		return regs.R8 != 0
-	case unix.SYS_IO_URING_ENTER:
-		return regs.R10&withTimeout != 0
-	}
-	return false
 }
 
 // setArgument changes one of a call at which a thread is stopped.

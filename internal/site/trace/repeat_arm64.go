@@ -7,7 +7,14 @@ import (
 )
 
 // repeatCall cannot: by the time of a signal, the kernel has forgotten the call.
-func repeatCall(*thread) {}
+func repeatCall(*thread) bool { return false }
+
+// cannotRepeat reports whether a thread that is stopped at a signal seems to have got EINTR, from a call that was not watched to its end.
+func cannotRepeat(th *thread) bool {
+	var regs registers
+	regs.save(th) // which gets a 32-bit program's first register too
+	return int32(regs.Regs[0]) == -int32(unix.EINTR)
+}
 
 func repeatConnect(*thread, func(int) bool) {}
 

@@ -81,7 +81,7 @@ func bufferAfter(left []uint64, count uint64) (address, size uint64) {
 // writing is for calls that write to the file in their first argument.
 func writing(names string, list buffers, when ...seccomp.Test) call {
 	return call{
-		names: strings.Fields(names), when: when,
+		names: strings.Fields(names), when: when, awaits: writable,
 		enter: func(t *tracer, th *thread) bool {
 			if left := th.remainder; left != nil && (left.fd != th.int(0) || left.address != list.after(th, 0)) {
 				t.droppedRemainder()
@@ -177,7 +177,12 @@ func (t *tracer) interrupted(th *thread, signal syscall.Signal, admitted bool) {
 		}
 		return
 	}
-	repeatCall(th)
+	if handled := func() bool { return admitted && th.catches(signal) }; repeatCall(th) && !handled() {
+		th.mute()
+	} else if signal != unix.SIGCONT && cannotRepeat(th) && !handled() {
+		t.tell(Untraceable, "a wait that a signal has cut short though the program ignores it")
+		t.abandon()
+	}
 	if th.wait.again = th.wait.again && (!admitted || !th.catches(signal)); th.remainder == nil || th.remainder.settled {
 		return
 	}
@@ -188,9 +193,11 @@ func (t *tracer) interrupted(th *thread, signal syscall.Signal, admitted bool) {
 	}
 }
 
-func (th *thread) catches(signal syscall.Signal) bool {
-	caught, _ := strconv.ParseUint(fieldOf(th.id, "status", "SigCgt"), 16, 64)
-	return set(caught)&bit(signal) != 0
+func (th *thread) catches(signal syscall.Signal) bool { return th.signalsIn("SigCgt")&bit(signal) != 0 }
+
+func (th *thread) signalsIn(field string) set {
+	signals, _ := strconv.ParseUint(fieldOf(th.id, "status", field), 16, 64)
+	return set(signals)
 }
 
 func (t *tracer) droppedRemainder() {

@@ -348,6 +348,8 @@ type thread struct {
 
 	entered time.Time // when it made that call, if a socket's timeout may end it
 	number  uint64    // of the call, likewise
+	awaits  readiness
+	unmuted *set // its own mask of signals, while it has the tracer's
 
 	remainder *remainder // of its last call
 	finishing *finishing
@@ -426,6 +428,9 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 	if event := status >> 16; t.SendInterrupted != nil && signal != atResult && (event == 0 || event == unix.PTRACE_EVENT_STOP) && wasSending(th) {
 		t.SendInterrupted(id)
 	}
+	if status>>16 == 0 && signal != atResult { // before a handler could inherit the mask
+		th.unmute()
+	}
 	if status>>16 == unix.PTRACE_EVENT_STOP { // which every thread has when its process is stopped or continued
 		th.suspended()
 	}
@@ -453,7 +458,7 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 	if t.lend(th, pass) {
 		return
 	}
-	if th.call != nil {
+	if th.call != nil || th.unmuted != nil {
 		request = unix.PTRACE_SYSCALL
 	}
 	_ = ptrace(request, id, 0, uintptr(pass))

@@ -3,15 +3,20 @@ package trace
 import (
 	"cmp"
 	"math"
+	"runtime"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/internal/site/seccomp"
 )
 
-// A wait that tracing has interrupted is made again, for what is left of its time.
+// The kernel wakes a traced thread even for a signal that it ignores, and some waits then give EINTR. No program may see that.
+// Where the tracer knows how a call is given its time, it has the call made again for what is left. Any other call, such as a
+// 32-bit program's, is made again as it was, with the ignored signals blocked. Its time starts anew just once, and a timeout may
+// always be late. On arm64 such a call cannot be made again, and the run is void.
 
 // restartUnlessHandled is the result -ERESTARTNOHAND, with which the kernel makes a call again, or gives EINTR if a handler runs.
 const restartUnlessHandled = ^uint64(514 - 1)
@@ -25,23 +30,39 @@ type timedWait struct {
 	changed  int       // the argument that has been shortened, if not zero
 }
 
-// A timeout says which argument of a call gives its time: in milliseconds, or as the address of a timespec.
+// A timeout says which argument of a call gives its time, and how.
 type timeout struct {
-	arg     int
-	address bool
+	arg  int
+	form form
 }
+
+type form int
+
+const (
+	inMilliseconds  form = iota
+	inTimespec           // at that address
+	inRingArguments      // the third word of a struct io_uring_getevents_arg at that address is that of a timespec
+)
+
+// The flags of io_uring_enter, in its fourth argument.
+const ringWaits, ringHasArguments, ringAbsolute, ringRegistered = 1 << 0, 1 << 3, 1 << 5, 1 << 6
 
 func waitCalls() []call {
 	timed := func(names string, limit timeout, when ...seccomp.Test) call {
 		return call{names: strings.Fields(names), when: when, enter: limit.begins, leave: func(_ *tracer, th *thread, result int64) { th.endWait(result) }}
 	}
+	watchedRings := uint32(ringHasArguments)
+	if runtime.GOARCH == "arm64" { // see repeatCall
+		watchedRings = ringWaits
+	}
 	return []call{
 		timed("epoll_wait epoll_pwait", timeout{arg: 3}, seccomp.AtLeast(3, 1)),
-		timed("epoll_pwait2 semtimedop", timeout{3, true}),
-		timed("io_getevents", timeout{4, true}),
+		timed("epoll_pwait2 semtimedop", timeout{3, inTimespec}),
+		timed("io_getevents", timeout{4, inTimespec}),
+		timed("io_uring_enter", timeout{4, inRingArguments}, seccomp.Has(3, ringWaits), seccomp.Has(3, watchedRings)),
 		{
 			names: strings.Fields("rt_sigtimedwait rt_sigtimedwait_time64"),
-			enter: func(t *tracer, th *thread) bool { timeout{2, true}.begins(t, th); return true },
+			enter: func(t *tracer, th *thread) bool { timeout{2, inTimespec}.begins(t, th); return true },
 			leave: func(t *tracer, th *thread, result int64) { th.endWait(result); t.waited(th, result) },
 		},
 	}
@@ -53,19 +74,24 @@ func (limit timeout) begins(_ *tracer, th *thread) bool {
 	if w.again && !w.endless && w.args == th.args {
 		w.again, w.changed = false, limit.arg
 		left := max(time.Until(w.deadline), 0)
-		value := uint64((left + time.Millisecond - 1).Milliseconds())
-		if limit.address {
-			value = cmp.Or(push(th, uintptr(left/time.Second), uintptr(left%time.Second)), th.args[limit.arg])
-		}
-		setArgument(th, limit.arg, value)
+		setArgument(th, limit.arg, limit.of(th, left))
 		return true
 	}
 	*w = timedWait{args: th.args}
-	switch address := th.args[limit.arg]; {
+	address := th.args[limit.arg]
+	if flags := th.args[3]; limit.form == inRingArguments {
+		if flags&ringRegistered != 0 {
+			return false
+		}
+		if address = peek[[3]uint64](th, address)[2]; flags&ringHasArguments == 0 || flags&ringAbsolute != 0 {
+			address = 0 // the same arguments will do
+		}
+	}
+	switch {
 	case th.narrow:
-	case limit.address && address == 0, !limit.address && th.int(limit.arg) < 0:
+	case limit.form != inMilliseconds && address == 0, limit.form == inMilliseconds && th.int(limit.arg) < 0:
 		w.endless = true
-	case !limit.address:
+	case limit.form == inMilliseconds:
 		w.deadline = time.Now().Add(time.Duration(th.int(limit.arg)) * time.Millisecond)
 	default:
 		if given := peek[unix.Timespec](th, address); given != (unix.Timespec{}) { // or it cannot be read
@@ -74,6 +100,41 @@ func (limit timeout) begins(_ *tracer, th *thread) bool {
 		}
 	}
 	return w.repeatable()
+}
+
+// of returns the argument that gives a call so much time, or the same as before if there is no room for it.
+func (limit timeout) of(th *thread, left time.Duration) uint64 {
+	if limit.form == inMilliseconds {
+		return uint64((left + time.Millisecond - 1).Milliseconds())
+	}
+	words := []uintptr{uintptr(left / time.Second), uintptr(left % time.Second)}
+	if limit.form == inTimespec {
+		return cmp.Or(push(th, words...), th.args[limit.arg])
+	}
+	const timespec = 16
+	given := peek[[3]uintptr](th, th.args[limit.arg])
+	words = append(words, given[:]...)
+	if words[4] = uintptr(push(th, words...)); words[4] == 0 { // which tells where they go
+		return th.args[limit.arg]
+	}
+	return push(th, words...) + timespec
+}
+
+// mute blocks the signals that a thread ignores until its next call returns.
+func (th *thread) mute() {
+	var own set
+	if fetch(unix.PTRACE_GETSIGMASK, th.id, unsafe.Sizeof(own), &own) == nil {
+		byDefault := bit(unix.SIGCHLD) | bit(unix.SIGURG) | bit(unix.SIGWINCH)
+		th.unmuted = &own
+		_ = fetch(unix.PTRACE_SETSIGMASK, th.id, unsafe.Sizeof(own), new(own|th.signalsIn("SigIgn")|byDefault&^th.signalsIn("SigCgt"))) // it may have been killed
+	}
+}
+
+func (th *thread) unmute() {
+	if th.unmuted != nil {
+		_ = fetch(unix.PTRACE_SETSIGMASK, th.id, unsafe.Sizeof(*th.unmuted), th.unmuted) // likewise
+		th.unmuted = nil
+	}
 }
 
 func (w *timedWait) repeatable() bool { return w.endless || !w.deadline.IsZero() }

@@ -1,8 +1,10 @@
-// Sender sends itself numbered datagrams under a hail of signals, and prints how many came twice.
+// Sender sends itself numbered datagrams under a hail of signals, and prints how many came twice. Given arguments, it only sends those.
 package main
 
 import (
 	"fmt"
+	"os"
+	"os/signal"
 	"runtime"
 	"strconv"
 	"syscall"
@@ -12,6 +14,13 @@ func main() {
 	runtime.LockOSThread()
 	process, thread := syscall.Getpid(), syscall.Gettid()
 	pair, _ := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET, 0)
+	if len(os.Args) > 1 {
+		signal.Ignore(syscall.SIGURG)
+		for _, text := range os.Args[1:] {
+			_ = syscall.Sendto(pair[0], []byte(text), 0, nil)
+		}
+		return
+	}
 	done := make(chan int)
 	go func() {
 		extra := -3000
