@@ -53,7 +53,7 @@ func TestALogThatGoesOnFromALiveSaveIsSaidTo(t *testing.T) {
 		if err := json.Unmarshal(must(os.ReadFile(filepath.Join(g.Work, id, client.ManifestName))), &manifest); err != nil {
 			t.Fatal(err)
 		}
-		if got := manifest.Jobs[0].Resumed; slices.Equal(got, []string{"stderr", "stdout"}) != want || !manifest.Complete {
+		if got := manifest.Jobs[0].Resumed; slices.Equal(got, []string{"stderr", "stdout/001", "stdout/002"}) != want || !manifest.Complete {
 			t.Errorf("the manifest of %s has %q, and is complete: %v", id, got, manifest.Complete)
 		}
 	}

@@ -19,3 +19,6 @@
 **Only on request.** A pilot that could not trace used to warn and go on, and a program with a debugger or a short call was started again untraced. Now the pilot exits with the cause, and such a job fails and names `TESS_TRACE=0`.
 A script that succeeds after a crashed process was lent to gdb runs again traced, with gdb kept out. What is left of 201 needs `TESS_TRACE=0`, `--no-tracing` or `--allow-unguarded`. `tess up` gives the last, and says so, on a machine that needs it.
 The cost is that sites without `ptrace`, and users of strace or LeakSanitizer, must add an option. Tests: `TestAPilotThatCannotGuardJobsWorksOnlyIfItsSiteSaysSo`, `TestAProgramWithADebuggerRunsUntracedOnlyIfAskedTo`.
+
+**In 0.9.** The doubled send was tess's own doing, and [is gone](../ignored-signals.md#untraced-sends-of-i386-programs).
+What is left is a signal or a failed call that an untraced program swallows. The kernel tells only the program and its tracer, and here a person has forbidden a tracer, so no batch system could see it.

@@ -24,3 +24,15 @@ A marker that the program writes when it is done was rejected, since a shell scr
 It is off by default because it fails `head`, and any reader that leaves a response once it has found its record, which 0.6.0 documents as allowed. uproot, and both of ROOT's HTTP readers, passed with it on.
 A program that fails by itself keeps its own reason, or a kill for memory in the middle of a read would never raise the request. With the option, each connection's end costs a look at the kernel's table of sockets. Not measured.
 Tests: `TestWholeReadsFailAProgramThatLeavesOne`, `TestWholeReadsTellTheReadersFaultFromTheGrids`, `TestWholeReadsKeepAShortCountFromCommitting`.
+
+**A further attempt, in 0.9: run it twice.** A reader that has had enough leaves at the same place each time, and I guessed that one with a deadline would not. So a run that leaves a response could be repeated, and kept only if its outputs agree.
+I tried the comparison on a real grid before building the rule, with a Python loop that reads 1 MiB at a time from a warm file of 500 MiB, gives up after a second by the clock, and prints its count.
+
+| Program | Six runs gave | The rule would |
+|---|---|---|
+| 10 ms of work for each MiB | 91, 91, 90, 90, 90, 89 | keep a short count in 3 of the 5 adjacent pairs |
+| 300 ms for each | 4 every time | always keep it |
+| Sound: uproot writes one histogram (two direct runs) | files with different checksums | never keep it |
+
+It fails both ways, and would double the cost of every job that stops early on purpose. Watching for the timer does no better: this loop reads the clock through the vDSO, which makes no system call.
+The same loop on a local file, with no grid, printed 85, 79 and 86, and 4 each time. The short count is the program's own answer, so no system could end this.

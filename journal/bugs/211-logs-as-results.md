@@ -30,3 +30,5 @@ Nor can a resumed run's first lines be dropped where they match the saved log's 
 Tests: `TestALogThatGoesOnFromALiveSaveIsSaidTo`, `TestALogThatMatchesItsSavesIsNotMarked`, `TestTheMarkOfAResumedLogReachesTheMerge`.
 
 A log that may repeat lines is now [refused as an input](3218-resumed-log-as-input.md).
+
+**Ended in 0.9** by keeping each run's log apart: see [logs that a job leaves](../kept-logs.md).

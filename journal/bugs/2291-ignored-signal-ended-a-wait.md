@@ -18,3 +18,5 @@ To shorten the socket's option for a moment was rejected, since another thread's
 **Test.** `TestATimedWaitOutlastsIgnoredSignalsAndEndsAtAHandledOne`, `TestAReceiversTimeoutOutlastsIgnoredSignalsAndEndsAtAHandledOne`, `TestATimedWaitForTheKernelsOwnIOOutlastsIgnoredSignals`. `TestASendersTimeoutThatAnIgnoredSignalRestarts` is expected to fail.
 
 **Cost.** Each timed wait stops once at the tracer, and so does each `recv` or `accept` without `MSG_DONTWAIT`. A send and a receive of one byte took 39 µs against 5 µs (one run of 50,000 each, on a busy machine), which is about what a `read` pays already.
+
+**Ended in 0.9:** see [ignored signals](../ignored-signals.md).

@@ -18,3 +18,5 @@ The pilot searches those of the site's files that a run has opened, but for file
 
 **Narrowed.** The withheld text now begins with the number, as in `3:withheld:--reuse`. So `atoi` gets it, and stricter readers fail as before. What is left is that a later task may reuse such a step in a job of another number, and that a program which stays up gets no number.
 The end-to-end test of withheld variables now demands the number of the job that ran each step.
+
+**Ended in 0.9** by deleting the search: see [the job's number](../job-number.md). The tests above are replaced there.

@@ -18,3 +18,20 @@ That needs no FUSE, and no second run. The program's own buffer is not used, sin
 **Test.** `TestALogThatRotsIsNotKept` and `TestACopyThatRotsUnderAProgramSpoilsItsRun`. `TestAnInputThatIsBadOnlyWhileItIsRead`, whose part with a map is expected to fail.
 
 **Cost.** Logs are summed as they are printed. Each input is read once more as it arrives. Reading a cached input of 300 MB took 0.23 s against 0.08 s in reads of 1 MiB, and 7.1 s against 4.2 s in reads of 8 KiB (medians of three, on a busy machine).
+
+**A further attempt, in 0.9: FUSE.** Only something between the device and the kernel's cache can check what a map reads. I measured that on a busy machine (three runs each, in seconds).
+
+| | From the disk | Through FUSE |
+|---|---|---|
+| A mapped input of 500 MiB, summed | 0.20 to 0.25 | 1.3 to 1.6 |
+| 5,000 scattered bytes of that map | 0.01 to 0.02 | 1.9 to 2.1 |
+| `import uproot` | 0.7 to 0.9 | 1.4 to 1.6 on a new mount, and 1.1 after that |
+| `import ROOT` | 2.0 to 2.4 | 3.7 to 4.7, and 2.1 to 2.9 after that |
+
+The inputs went through `--stream=file` on a real grid, so those figures include the way to a cache on the same machine. The software went through [a trial server](../software-through-fuse.patch) that sums each block.
+For inputs that is six to a hundred times the time, which a program that maps its input is trying to avoid, so it stays the user's choice.
+For software it is cheaper than I had guessed, and could replace reading all of it after each run. I did not build that: it needs one mount that outlives sandboxes, and a pilot that hangs would hang every job in a page fault.
+It would also not end the bug, since a site need not allow FUSE.
+
+Two other ways were looked at. fs-verity has the kernel check each page that it reads, but the site's kernel and file system must have it, and this machine's kernel does not, so I could not try it.
+A mapping that the pilot leaves untouched shows whether any page has left memory and come back, which `mincore` misses (a model reviewer's trial). That proves a run sound when it is whole. When it is not, it has the flaw of the first attempt: an input larger than memory could never commit.

@@ -18,3 +18,5 @@
 
 **After they meet.** An independent model tester read that plain tasks then go on into the numbers that tasks with `--entries` have set aside. That is so, and `docs/reference/limits.md` says it.
 To move plain tasks to a new key would share as many seeds on average with those tasks, and would also have generators repeat each other's, so it was not done.
+
+**Ended in 0.9** for `{seed}`. "No fix is possible" was wrong, since only one user's seeds need differ: see [seeds](../seeds.md).

@@ -23,3 +23,5 @@
 **Test.** In `internal/web`: `TestARetryThatHasBeenRetriedOffersNoRetry`, `TestAGroupMateIsOfferedNoCancel`, `TestAJobIsFoundByItsReason` and `TestADownloadGoesOnFromAnotherCopyOnlyIfItsStartWasSound`. The racer's log, the two texts and the narrow screen have no test.
 
 **Cost.** A job's page makes one more call while it has buttons. A download that goes on reads its start again.
+
+**Ended in 0.9:** a cancelled job [keeps its logs](../kept-logs.md).
