@@ -873,6 +873,8 @@ type Program struct {
 	Result          string                 `protobuf:"bytes,14,opt,name=result,proto3" json:"result,omitempty"`                                            // of a job in a merge's tree: fills {output}, and no sent file may pass for it
 	Entries         string                 `protobuf:"bytes,20,opt,name=entries,proto3" json:"entries,omitempty"`                                          // a tree in each input: a run of the program covers some of its entries, {first} up to {last}
 	EntriesPerStep  uint64                 `protobuf:"varint,21,opt,name=entries_per_step,json=entriesPerStep,proto3" json:"entries_per_step,omitempty"`   // 0 has the pilot size each run to about save_every_s
+	AlsoRead        []string               `protobuf:"bytes,660,rep,name=also_read,json=alsoRead,proto3" json:"also_read,omitempty"`                       // with entries: patterns of the other objects of a file that every range may read, and not only the first
+	StrictInputs    bool                   `protobuf:"varint,661,opt,name=strict_inputs,json=strictInputs,proto3" json:"strict_inputs,omitempty"`          // the leader sets it with entries or friends, so that nothing is reused of release 0.8, which hid no objects and paired by name
 	DiscardFiles    bool                   `protobuf:"varint,30,opt,name=discard_files,json=discardFiles,proto3" json:"discard_files,omitempty"`           // without outputs, keep none of the files that the program makes
 	StayUp          bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                             // the program is started once, and asks for one step after another
 	Columns         []string               `protobuf:"bytes,80,rep,name=columns,proto3" json:"columns,omitempty"`                                          // what it reads of `entries`, or of Events, as in Selection. Only a hint: it decides what is staged.
@@ -1019,6 +1021,20 @@ func (x *Program) GetEntriesPerStep() uint64 {
 		return x.EntriesPerStep
 	}
 	return 0
+}
+
+func (x *Program) GetAlsoRead() []string {
+	if x != nil {
+		return x.AlsoRead
+	}
+	return nil
+}
+
+func (x *Program) GetStrictInputs() bool {
+	if x != nil {
+		return x.StrictInputs
+	}
+	return false
 }
 
 func (x *Program) GetDiscardFiles() bool {
@@ -1716,7 +1732,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\xbd\x06\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\x81\a\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1738,7 +1754,9 @@ const file_api_common_proto_rawDesc = "" +
 	"saveSignal\x12\x16\n" +
 	"\x06result\x18\x0e \x01(\tR\x06result\x12\x18\n" +
 	"\aentries\x18\x14 \x01(\tR\aentries\x12(\n" +
-	"\x10entries_per_step\x18\x15 \x01(\x04R\x0eentriesPerStep\x12#\n" +
+	"\x10entries_per_step\x18\x15 \x01(\x04R\x0eentriesPerStep\x12\x1c\n" +
+	"\talso_read\x18\x94\x05 \x03(\tR\balsoRead\x12$\n" +
+	"\rstrict_inputs\x18\x95\x05 \x01(\bR\fstrictInputs\x12#\n" +
 	"\rdiscard_files\x18\x1e \x01(\bR\fdiscardFiles\x12\x17\n" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x12\x18\n" +
 	"\acolumns\x18P \x03(\tR\acolumns\x12\x1f\n" +

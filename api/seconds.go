@@ -42,6 +42,11 @@ func (s *SecondInput) Typed() string {
 // SecondInputs lists those of --with, and then those of --friend.
 func (s *TaskSpec) SecondInputs() []*SecondInput { return slices.Concat(s.GetWith(), s.GetFriends()) }
 
+// ListsFriends reports whether the user has paired the files of some friend.
+func (s *TaskSpec) ListsFriends() bool {
+	return slices.ContainsFunc(s.GetFriends(), func(f *SecondInput) bool { return len(f.GetPairs()) > 0 })
+}
+
 // Paired lists each of the binding's inputs, followed by its friends.
 func (b *Binding) Paired() []*Input {
 	if len(b.GetFriends()) == 0 {

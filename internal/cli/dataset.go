@@ -44,7 +44,7 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 	cmd.Flags().Var(&tasks, "from-task", "take the outputs of this complete `TASK`; may repeat")
 	extend := cmd.Flags().Bool("extend", false, "with --from-task, keep the files of the newest version too, and pick outputs by its --glob")
 	overlap := cmd.Flags().Bool("allow-overlap", false, "with --from-task, join tasks that have read the same file")
-	replace := cmd.Flags().Bool("replace-meta", false, "with --extend, the new --meta is meant for the old files too, though it changes more than a total")
+	replace := cmd.Flags().Bool("replace-meta", false, "with --extend, the new --meta is meant for the old files too, and may change their values")
 	group := groupFlag(cmd)
 	glob := cmd.Flags().String("glob", "", "with --from-task, only the outputs that match `GLOB` (default all but stdout and stderr)")
 	skipEmpty := cmd.Flags().Bool("skip-empty-folders", false, "take the empty folders below the paths for unused ones, and not for disks that are not mounted")

@@ -112,8 +112,12 @@ func typedFlags(flags *pflag.FlagSet) (typed []string) {
 }
 
 func describeEntries(p *api.Program) string {
+	text := p.GetEntries()
 	if n := p.GetEntriesPerStep(); n > 0 {
-		return fmt.Sprintf("%s, %d to a step", p.GetEntries(), n)
+		text += fmt.Sprintf(", %d to a step", n)
 	}
-	return p.GetEntries()
+	if len(p.GetAlsoRead()) > 0 {
+		text += "; every range may also read " + strings.Join(p.GetAlsoRead(), ", ")
+	}
+	return text
 }

@@ -84,7 +84,11 @@ func describeTask(out *table, task *api.ShowResponse) {
 		out.pair("With", in.Typed())
 	}
 	for _, in := range spec.GetFriends() {
-		out.pair("Friend", in.Typed())
+		if n := len(in.GetPairs()); n > 0 {
+			out.pair("Friend", fmt.Sprintf("%s, by a list of %d", in.Typed(), n))
+		} else {
+			out.pair("Friend", in.Typed())
+		}
 	}
 	out.pair("After", strings.Trim(fmt.Sprint(spec.GetAfter()), "[]"))
 	if n := spec.GetSkipFailed(); n > 0 {

@@ -53,6 +53,7 @@ func readTaskFile(path string) (*taskOptions, error) {
 		return nil, fmt.Errorf("%s: the list of jobs is empty", path)
 	}
 	o.folder, _ = filepath.Split(path)
+	o.fileLists, o.FriendList = o.FriendList, nil
 	o.fileSend, o.Send, o.Image = o.Send, nil, o.beside(o.Image)
 	return o, nil
 }

@@ -63,6 +63,7 @@ type taskOptions struct {
 	Entries      string         `yaml:"entries"`
 	PerStep      uint64         `yaml:"entries-per-step"`
 	SeedsPerFile uint32         `yaml:"seeds-per-file"`
+	AlsoRead     list           `yaml:"also-read"`
 	Sample       string         `yaml:"sample"`
 	Preview      bool           `yaml:"preview"`
 	StayUp       bool           `yaml:"stay-up"`
@@ -143,6 +144,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
 	f.Uint32Var(&o.SeedsPerFile, "seeds-per-file", 0, fmt.Sprintf("with --entries and {seed}: set aside `N` seeds for each file, which can then have so many ranges (default %d)", api.DefaultSeedsPerFile))
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
+	f.Var(&o.AlsoRead, "also-read", "with --entries, let every range read the file's objects or folders of these `NAMES` or patterns, as in Runs,meta/*; may repeat (default: only the first range may, since each would count them)")
 	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, evenly spread (default all)")
 	f.BoolVar(&o.Preview, "preview", false, "with --entries, begin with short ranges, spread over the datasets and files, so that tess partial soon has a fair picture")
 	f.BoolVar(&o.StayUp, "stay-up", false, "start the program once, and let it ask for one step after another, as tess.steps() does in Python")
@@ -217,13 +219,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		},
 	}
 	spec.Program.SetStreaming(api.StreamAs(o.Stream))
-	for _, names := range o.Columns {
-		for name := range strings.FieldsFuncSeq(names, func(r rune) bool { return r == ',' || r == '\n' }) {
-			if name = strings.TrimSpace(name); name != "" {
-				spec.Program.Columns = append(spec.Program.Columns, name)
-			}
-		}
-	}
+	spec.Program.Columns, spec.Program.AlsoRead = o.Columns.names(), o.AlsoRead.names()
 	for _, name := range o.Text {
 		spec.Text = append(spec.Text, strings.Trim(name, "{}"))
 	}
@@ -243,7 +239,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}
-	err := errors.Join(o.applyChain(spec), o.applySeconds(spec), needsErr, envErr, sampleErr, s.Check(), o.checkImageEnv(spec))
+	err := errors.Join(o.applyChain(spec), o.applySeconds(spec), o.applyFriendLists(spec), needsErr, envErr, sampleErr, s.Check(), o.checkImageEnv(spec))
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}
@@ -322,6 +318,16 @@ type list []string
 func (l *list) Set(value string) error { *l = append(*l, value); return nil }
 func (l *list) String() string         { return strings.Join(*l, " ") }
 func (*list) Type() string             { return "stringArray" } // which tells completion that it may repeat
+
+// names splits each value at its commas and line ends.
+func (l *list) names() (names []string) {
+	for name := range strings.FieldsFuncSeq(strings.Join(*l, ","), func(r rune) bool { return r == ',' || r == '\n' }) {
+		if name = strings.TrimSpace(name); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 // words is a command: one string, split as a shell would but never run by one, or a list.
 type words []string

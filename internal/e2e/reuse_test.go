@@ -239,7 +239,7 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 		var all []marked
 		want := func(steps int, why string) {
 			t.Helper()
-			m := run("--reuse --friend scores=scores --with model=model", "{scores}", "{model}")
+			m := run("--reuse --friend scores=scores --friend-list scores=pairs --with model=model", "{scores}", "{model}")
 			if m.ranSince(all...) != steps {
 				t.Errorf("%d steps ran %s, want %d", m.ranSince(all...), why, steps)
 			}
@@ -247,6 +247,7 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 		}
 		addNamed(g, "scores", "a", "b", "c", "d", "e", "f", "g", "h")
 		addNamed(g, "model", "weights")
+		g.Write(g.Work, "pairs", []byte("seconds/ scores/"))
 		want(7, "at first")
 		addNamed(g, "seconds", "b")
 		want(1, "with a new file")

@@ -137,14 +137,19 @@ func TestSeedsDifferBetweenStepsAndTasksAndNotBetweenAttempts(t *testing.T) {
 func TestSecondInputsComeFromDatasetsAndTasks(t *testing.T) {
 	s := startSamples(t)
 	s.Run("dataset", "add", "scores", "scores")
+	pairs := "\ufeff# input, friend\r\n"
+	for _, name := range strings.Fields("tt/f0 tt/f1 tt/f2 wj/f2") {
+		pairs += fmt.Sprintf("data/%s.txt, scores/%[1]s_nn.txt\r\n", name)
+	}
+	s.Write(s.Work, "pairs.csv", []byte(pairs))
 	model := s.submit("", "sh", "-c", s.until("go")+"echo model > model; echo log > log")
 	// Its jobs are in another order than those of the tasks that follow.
 	made := s.submit("--dataset wj --dataset tt --files-per-job 2 --keep-steps --output w --each syst=up,down", "sh", "-c", s.until("go")+"echo {syst}-$(cat {input}) > w")
 	seconds := fmt.Sprintf(" --with m=task:%s:model --friend w=task:%s ", model, made)
-	waiting := s.submit("--dataset tt --files-per-job 3 --each syst=down --friend nn=scores"+seconds, "sh", "-c", "cat {input} {nn} {w} {m}; : {syst}")
+	waiting := s.submit("--dataset tt --files-per-job 3 --each syst=down --friend nn=scores --friend-list nn=pairs.csv"+seconds, "sh", "-c", "cat {input} {nn} {w} {m}; : {syst}")
 	chained := s.submit("--input-task "+model+" --glob log --friend beside=task:"+model+" --with all=wj", "cat", "{input}", "{beside}", "{all}")
 	ambiguous := s.submit("--dataset tt"+seconds, "cat", "{input}", "{w}", "{m}")
-	s.Write(s.Work, "task.yaml", fmt.Appendf(nil, "command: cat {inputs} {nn} {m}\nwith: {m: 'task:%s:model'}\nfriend: {nn: scores}\njobs:\n- inputs: [data/wj/f2.txt, data/tt/f0.txt]\n", model))
+	s.Write(s.Work, "task.yaml", fmt.Appendf(nil, "command: cat {inputs} {nn} {m}\nwith: {m: 'task:%s:model'}\nfriend: {nn: scores}\nfriend-list: {nn: pairs.csv}\njobs:\n- inputs: [data/wj/f2.txt, data/tt/f0.txt]\n", model))
 	listed := s.Run("submit", "--file", "task.yaml")
 	s.Kill(must(s.Admin.Overview.Grid(t.Context(), new(api.GridRequest))).GetLeader())
 	s.Write(s.gate, "go", nil)
@@ -182,6 +187,16 @@ func TestAFriendThatDoesNotFitFailsByName(t *testing.T) {
 	s.Run("dataset", "add", "of-tt", "scores/tt")
 	s.fails("no file pairs with data/wj/f1.txt", "submit --dataset wj --friend nn=some -- cat {input} {nn}")
 	s.fails("is that of data/tt/f0.txt", "submit --dataset wj --friend nn=of-tt -- cat {input} {nn}")
+	s.fails("say which files pair with --friend-list nn=FILE", "wait "+s.submit("--dataset tt --friend nn=of-tt", "cat", "{input}", "{nn}"))
+	for list, want := range map[string]string{
+		"data/tt/f0.txt scores/tt/f0_nn.txt": "has no line for data/tt/f1.txt",
+		"data/ scores/":                      "pairs data/tt/f0.txt with scores/tt/f0.txt, and the friend has 0 files",
+		"data/tt/ scores/tt/f0_nn.txt":       "line 1: write an input and its friend",
+		"data/tt/f0.txt\tscores/tt/f0_nn.txt\ndata/tt/f1.txt scores/tt/f0_nn.txt": "would pair with both",
+	} {
+		s.Write(s.Work, "pairs", []byte(list))
+		s.fails(want, "submit --dataset tt --friend nn=of-tt --friend-list nn=pairs -- cat {input} {nn}")
+	}
 	s.fails("nn names both", "submit --dataset tt --each nn=1 --friend nn=of-tt -- cat {input} {nn}")
 	s.fails("does not use {nn}", "submit --dataset tt --friend nn=of-tt -- cat {input}")
 	joined := s.submit("--dataset tt --files-per-job 2 --each syst=up", "sh", "-c", "cat {inputs} > {syst}")

@@ -14,3 +14,5 @@ Limited to friends that are paired by name, it would still refuse those same fil
 **Test.** `rootfile.TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents`.
 
 **Cost.** The first basket of those columns is read. A friend in another order, for `BuildIndex`, is refused.
+
+**Ended** in 0.9 by [a rule](../friends.md): such a friend is refused unless a job made it from the input, or the user lists the pair.

@@ -16,4 +16,8 @@
 
 **Still open.** A server that the manager dropped before the origin first started, or lost its disk. No fix is possible from the cluster's answers: a manager that has dropped one of two servers answers as one that only ever had the other. Refusing every cluster until an operator confirms its servers would stop each sound one at the upgrade. The operator can write the server into `data-servers`.
 
+**Another attempt,** for 0.9, demanded that statement: no folder of a cluster is listed until the operator has added the line `complete` to `data-servers` ([the patch](../stated-roster.patch)).
+On a real cluster it refused the short dataset. It refused the sound cluster just the same, and three tests of real clusters failed, as every grid's adds would at the upgrade.
+Nor does it end the bug. The operator would confirm a file that tess filled from the same manager, and a server that joins later while it is down, or a disk that left with its mount point, still gives the answers of one that never existed. So it was not kept.
+
 **Remedy.** `dataset add --expect-files N` refuses the short dataset: see [absence](../absence.md#a-data-server-that-was-never-seen-302). `datasets.TestADatasetOfAnotherCountThanExpectedIsNotAdded` shows it.

@@ -13,3 +13,5 @@ Still unseen: a sum that is rescaled, moved into a tree or a histogram's later b
 **Test.** `rootfile.TestACopyOfATreeIsToldFromARangesOwn`, `TestACopyOfAHistogramOrAParameterIsToldFromARangesOwn`, `job.TestAFriendsTreeThatTwoRangesCopyFailsTheJob`. The files `own-count`, `own-scales`, `own-vector` and `own-name` held the file's whole sum, and so were such copies. They now lack it, and `copy-but-count` and `copy-renamed` have it.
 
 **Cost.** If both an input and a range's output have histograms, up to 2,000 of each are read. It is not measured.
+
+**Replaced** in 0.9, with those tests, by [a rule](../copied-trees.md): a later range cannot read such objects.

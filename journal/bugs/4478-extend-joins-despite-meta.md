@@ -12,9 +12,11 @@ Keeping the samples apart was rejected, since the old files would still get the 
 
 **Second fix.** A total is also refused if the new files' own dataset already has that much, since it then cannot count the old files too.
 
-**Still open** if the new files had no total before. Two samples, the second's total being larger, are then typed exactly as two eras are, and are joined, as the command prints.
+**That left it open** if the new files had no total before. Two samples, the second's total being larger, are then typed exactly as two eras are, and are joined, as the command prints.
 Refusing every changed total was built and run. It failed the case of 3314, which adds a second era with `--meta sumw=4` as release 0.7 tells users to, so it was dropped.
 
-**Test.** `TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame`. `TestAnExtensionDoesNotTakeAnotherSamplesTotalForTheSum` is expected to fail.
+**Third fix.** 0.9 does refuse every changed value, and the list of totals' names is gone. Nothing in the two commands differs, so only the user can say which is meant. A second era needs `--replace-meta`, which the refusal names.
+
+**Test.** `TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame`. `TestAnExtensionDoesNotTakeAnotherSamplesTotalForTheSum`.
 
 **Cost.** A flag and a field of the request. Correcting a value in an extension needs that flag.

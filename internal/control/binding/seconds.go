@@ -1,6 +1,8 @@
 package binding
 
 import (
+	"slices"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 )
@@ -25,6 +27,7 @@ func (b *Builder) addSeconds(binding *api.Binding, info *queue.Info, piece *queu
 	files, _ := piece.Job.Friends(piece.From, piece.To)
 	for k, name := range info.GetFriends()[:min(len(info.GetFriends()), len(files))] {
 		binding.Friends = append(binding.Friends, pick(name, files[k:], len(info.GetFriends())))
+		binding.Friends[k].Listed = slices.ContainsFunc(info.GetSpec().GetFriends(), func(s *api.SecondInput) bool { return s.GetName() == name && len(s.GetPairs()) > 0 })
 	}
 	return err
 }

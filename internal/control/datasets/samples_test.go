@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 // eras makes a dataset of one file for each name, which holds that name.
@@ -77,9 +76,10 @@ func TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame(t *testing.T) {
 		return append([]string{"dataset", "add", name, "--extend", "--from-task", task}, more...)
 	}
 	g.Run("dataset", "add", "mc", "--from-task", early, "--glob=skim.txt", "--meta=xsec=1", "--meta=sumw=9")
-	g.refuses("would give them xsec=2", extend("mc", late, "--meta=xsec=2", "--meta=sumw=18")...)
+	g.refuses("would give them xsec=2", extend("mc", late, "--meta=xsec=2", "--meta=sumw=9")...)
 	g.refuses("would give them sumw=4", extend("mc", late, "--meta=xsec=1", "--meta=sumw=4")...)
-	g.Run(extend("mc", late, "--meta=xsec=1", "--meta=sumw=18")...)
+	g.refuses("would give them sumw=18", extend("mc", late, "--meta=xsec=1", "--meta=sumw=18")...)
+	g.Run(extend("mc", late, "--meta=xsec=1", "--meta=sumw=18", "--replace-meta")...)
 	g.Run(extend("mc", last, "--meta=xsec=2", "--meta=sumw=27", "--replace-meta")...)
 	g.merges(map[string]string{"mc": "early late last"}, "--dataset", "mc")
 
@@ -94,7 +94,7 @@ func TestAnExtensionDoesNotTakeAnotherSampleForMoreOfTheSame(t *testing.T) {
 	g.Run("dataset", "add", "totals", "--from-task", early, "--meta=sumw=9")
 	late = g.skim("late")
 	g.refuses("would give them sumw=18", extend("totals", late, "--meta=sumw=18")...)
-	g.Run(extend("totals", late, "--meta=sumw=27")...)
+	g.Run(extend("totals", late, "--meta=sumw=27", "--replace-meta")...)
 }
 
 func TestAnExtensionDoesNotTakeAnotherSamplesTotalForTheSum(t *testing.T) {
@@ -102,8 +102,7 @@ func TestAnExtensionDoesNotTakeAnotherSamplesTotalForTheSum(t *testing.T) {
 	g := start(t, func(*api.Settings) {})
 	g.eras("signal", "background")
 	g.Run("dataset", "add", "mc", "--from-task", g.skim("signal"), "--meta=sumw=9")
-	_, said, code := g.Try("dataset", "add", "mc", "--extend", "--from-task", g.skim("background"), "--meta=sumw=500")
-	bugtest.Shows(t, code == 0 && strings.Contains(said, "are one sample"), "4478: another sample's larger total is taken for the sum of both", said)
+	g.refuses("would give them sumw=500", "dataset", "add", "mc", "--extend", "--from-task", g.skim("background"), "--meta=sumw=500")
 }
 
 func TestNoMergeAddsUpTwoInputTasksThatReadOneFile(t *testing.T) {

@@ -25,6 +25,15 @@ type Candidate struct {
 	pairedWith *api.File
 }
 
+// take fails if it is already another input's friend.
+func (c *Candidate) take(input *api.File) error {
+	if c.pairedWith != nil && identify(c.pairedWith) != identify(input) {
+		return fmt.Errorf("%s would pair with both %s and %s, so one of them has no friend of its own", c.File.Shown(), c.pairedWith.Shown(), input.Shown())
+	}
+	c.pairedWith = input
+	return nil
+}
+
 // Stems has the names of some files, without folders, by each with any of its extensions left off. One that several share has none.
 type Stems map[string]string
 
@@ -68,6 +77,7 @@ func (s Stems) of(f *api.File) string {
 type Set struct {
 	byKey map[key][]*Candidate
 	doubt string
+	pairs map[string]string // see Listed
 	named bool
 	known func(path string) bool
 
@@ -114,6 +124,7 @@ func Outputs(outputs []*Candidate) *Set {
 }
 
 // Named pairs files by their paths below the folder that they are all in, which an input's path must end with.
+// That only proposes a pair, which the pilot takes if all their event numbers agree.
 // They may have an ending in common, such as _scores.root, where the inputs have an extension. known tells the paths of the archive.
 func Named(files []*Candidate, known func(path string) bool) *Set {
 	s := &Set{byKey: map[key][]*Candidate{}, named: true, known: known, compared: map[[2]string]int{}}
@@ -155,6 +166,9 @@ func (s *Set) keys(input *api.File) (keys []key) {
 // Pair returns the friend of an input of a job that has some labels. It fails if there is none, if there are several,
 // or if another input has had the same.
 func (s *Set) Pair(input *api.File, labels map[string]string) (*api.File, error) {
+	if s.pairs != nil {
+		return s.listed(input)
+	}
 	for _, k := range s.keys(input) {
 		fit := slices.DeleteFunc(slices.Clone(s.byKey[k]), func(c *Candidate) bool {
 			return !s.named && identify(c.File) == identify(input) || differ(c.Labels, labels) || c.Among.separate(c.File, input)
@@ -165,18 +179,15 @@ func (s *Set) Pair(input *api.File, labels map[string]string) (*api.File, error)
 		case len(fit) > 1:
 			return nil, fmt.Errorf("%s pairs with both %s and %s: choose with a pattern, as in NAME=task:17:scores.root, or give the jobs the same labels",
 				input.Shown(), fit[0].File.Shown(), fit[1].File.Shown())
-		case fit[0].pairedWith != nil && identify(fit[0].pairedWith) != identify(input):
-			return nil, fmt.Errorf("%s would pair with both %s and %s, so one of them has no friend of its own", fit[0].File.Shown(), fit[0].pairedWith.Shown(), input.Shown())
 		}
 		if rival := s.rival(input, fit[0].File); rival != "" {
 			return nil, fmt.Errorf("%s has no friend: by its path, %s is that of %s", input.Shown(), fit[0].File.Shown(), rival)
 		}
-		fit[0].pairedWith = input
-		return fit[0].File, nil
+		return fit[0].File, fit[0].take(input)
 	}
 	switch {
 	case s.named:
-		return nil, fmt.Errorf("no file pairs with %s: a friend has its input's name, and any folders that tell the friends apart are named as the inputs' are", input.Shown())
+		return nil, fmt.Errorf("no file pairs with %s: a friend has its input's name, and any folders that tell the friends apart are named as the inputs' are. Otherwise give --friend-list", input.Shown())
 	case s.doubt != "":
 		return nil, fmt.Errorf("no output is known to be made from %s: %s", input.Shown(), s.doubt)
 	}

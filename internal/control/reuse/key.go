@@ -85,7 +85,7 @@ func keysOf(b *api.Binding, job *queue.Job) (units []unit, whole key) {
 		for i, in := range inputs {
 			h := sameness.Of(sameness.Step).AddKey(shared).Add(in)
 			for _, all := range friends {
-				h.Add(&api.NamedInputs{Name: all.GetName(), Inputs: all.GetInputs()[i : i+1]})
+				h.Add(&api.NamedInputs{Name: all.GetName(), Listed: all.GetListed(), Inputs: all.GetInputs()[i : i+1]})
 			}
 			if mentions(words, api.StepName) { // which also tells of the job that made the input
 				h.AddBytes([]byte(in.GetFile().Shown()))

@@ -59,7 +59,10 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 			u.Stored.Receipts = nil
 		}
 	}
-	if size := proto.Size(frozen); size > maxSpecBytes {
+	if size := proto.Size(frozen); size > maxSpecBytes && spec.ListsFriends() {
+		return nil, invalid("with its --friend-list the task takes %s, and the limit is %s: pair folders in place of files, or divide the task",
+			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
+	} else if size > maxSpecBytes {
 		return nil, invalid("the command, environment and sweeps take %s, and the limit is %s: send them as a file",
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}

@@ -33,6 +33,8 @@ func checkEntries(spec *api.TaskSpec) error {
 		return invalid("--seeds-per-file needs --entries, and {seed} in the command")
 	case p.GetSeedsPerFile() > api.EntrySteps:
 		return invalid("--seeds-per-file may be at most %d", api.EntrySteps)
+	case tree == "" && len(p.GetAlsoRead()) > 0:
+		return invalid("--also-read needs --entries: without that, a program may read all of its files")
 	case !(p.GetSample() >= 0 && p.GetSample() < 1):
 		return invalid("--sample must be above 0 and below 100%%")
 	case tree == "" && (p.GetSample() > 0 || p.GetPreview()):

@@ -5,9 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -175,23 +173,6 @@ func (p *production) inherit(r pebble.Reader) error {
 	})
 }
 
-// totalKey matches the usual names of metadata that grows with a sample's files.
-var totalKey = regexp.MustCompile(`(?i)^(n|num|tot|total|int|gen|event|mc|[_.-])*` +
-	`(sum(of|gen|event|mc|[_.-])*(w|wgts?|weights?)2?|weights?_?sum|sow|count|events|evts?|entries|files|lumi(nosity)?)(_?(tot|total|[pf]b))?$`)
-
-func isGrownTotal(key, old, now string) bool {
-	before, errBefore := strconv.ParseFloat(old, 64)
-	after, errAfter := strconv.ParseFloat(now, 64)
-	return totalKey.MatchString(key) && errBefore == nil && errAfter == nil && after >= before
-}
-
-// isOwnTotal reports whether some of the new files already have as much as is given for all, which then cannot count the old ones.
-func isOwnTotal(added []*results, key, given string) bool {
-	return slices.ContainsFunc(added, func(all *results) bool {
-		return slices.ContainsFunc(all.variants.List, func(v *catalog.Variant) bool { return isGrownTotal(key, given, v.GetMeta()[key]) })
-	})
-}
-
 // checkMeta refuses an extension whose metadata may describe only its new files, since it would replace that of the old ones too.
 func (p *production) checkMeta(added []*results) error {
 	base := p.base.GetSeal().GetVariants()
@@ -205,7 +186,7 @@ func (p *production) checkMeta(added []*results) error {
 	for _, v := range base {
 		meta := split.Overlaid(v.GetMeta(), p.base.GetDataset().GetMeta())
 		for _, key := range slices.Sorted(maps.Keys(meta)) {
-			if now, given := p.req.GetMeta()[key]; given && now != meta[key] && (!isGrownTotal(key, meta[key], now) || isOwnTotal(added, key, now)) {
+			if now, given := p.req.GetMeta()[key]; given && now != meta[key] {
 				return invalid("files of %s have %s=%s, and --meta would give them %[2]s=%[4]s too. If the new files are another sample, "+
 					"add them under a name of their own, and give a task both with --dataset. If the new value is for all, add --replace-meta", p.base.Ref(), key, meta[key], now)
 			}

@@ -9,6 +9,7 @@ import (
 func (t *draft) planRanges() {
 	spec := t.info.GetSpec()
 	program := spec.GetProgram()
+	program.StrictInputs = program.GetEntries() != "" || len(spec.GetFriends()) > 0
 	if program.GetEntries() == "" {
 		return
 	}

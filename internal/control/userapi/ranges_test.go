@@ -53,7 +53,7 @@ func TestRangesThatAreLeftOutOrSampled(t *testing.T) {
 	t.Run("merges pass over jobs with none, on every level", func(t *testing.T) {
 		t.Parallel()
 		g := all.with(t)
-		for _, name := range []string{"source-rntuple", "copy-tree", "copy-rntuple", "own-sum-tree", "own-sum-rntuple"} {
+		for _, name := range []string{"source-rntuple", "friend-with-sum-rntuple", "folders", "friend-late", "friend-late-reversed"} {
 			g.Write(g.Archive, "many/"+name+".root", must(os.ReadFile("../../data/rootfile/testdata/skims/"+name+".root"))(g))
 		}
 		g.Run("dataset", "add", "many", "many")

@@ -76,6 +76,8 @@ func (svc *Service) findSeconds(ctx context.Context, t *draft) error {
 			err = invalid("every step gets all files of --with, so a task may have at most %d: did you mean --friend?", split.MaxCommonFiles)
 		case len(files) > most:
 			err = invalid("a --friend may have at most %d files", most)
+		case isFriend && len(in.GetPairs()) > 0:
+			s.friends = append(s.friends, friends.Listed(files, in.GetPairs()))
 		case isFriend:
 			var set *friends.Set
 			set, err = friendSet(r, t.info.GetUser(), files)
@@ -274,7 +276,7 @@ func (s *seconds) describe(b *api.Binding) {
 		}
 	}
 	for i, in := range s.spec.GetFriends() {
-		b.Friends = append(b.Friends, &api.NamedInputs{Name: in.GetName()})
+		b.Friends = append(b.Friends, &api.NamedInputs{Name: in.GetName(), Listed: len(in.GetPairs()) > 0})
 		for k := i; k < len(s.first); k += len(s.friends) {
 			b.Friends[i].Inputs = append(b.Friends[i].Inputs, &api.Input{File: s.first[k]})
 		}

@@ -6,84 +6,103 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
-// Befriend finds the tree of a friend that goes with one of a file, and fails with a BadFileError unless they have as many entries,
-// and the same numbers for their first events. Without a name the file's tree is Events, or else the one that the friend's suggests.
-// It returns "" if there is nothing to compare: one is not a ROOT file, or the file has no tree with entries.
-func (rd *Reader) Befriend(ctx context.Context, file, friend File, name string) (string, error) {
-	for _, f := range []File{friend, file} {
-		if isROOT, err := f.isROOT(); !isROOT {
-			return "", err
-		}
-	}
-	own, found, err := rd.mainTree(ctx, file, cmp.Or(name, "Events"))
-	if !found && err == nil {
-		own, found, err = rd.suggestedTree(ctx, file, friend)
-	}
-	if !found || err != nil {
-		return "", err
-	}
-	other, found, err := rd.mainTree(ctx, friend, own.Path)
+// ErrUnproven means that nothing in two files shows them to have the same events.
+const ErrUnproven = BadFileError("only their names pair them, since they do not both have a column event or eventNumber that tells their events apart")
+
+// Befriend finds the tree of a friend that goes with one of a file. It fails with a BadFileError unless they have as many entries, and
+// agree in all the event numbers that both have. They must have some, unless they are vouched for: by the job that made one from the
+// other, or by the user. Without a name the file's tree is Events, or else the one that the friend's suggests.
+// It returns "" for a pair that is vouched for and has no trees.
+func (rd *Reader) Befriend(ctx context.Context, file, friend File, name string, vouched bool) (string, error) {
+	own, other, err := rd.pairedTrees(ctx, file, friend, cmp.Or(name, "Events"))
 	switch {
 	case err != nil:
 		return "", err
-	case !found && own.Entries > 0:
+	case own.Path == "" && !vouched:
+		return "", ErrUnproven
+	case other.Path == "" && own.Entries > 0:
 		return "", BadFileError(fmt.Sprintf("it has neither a tree %s nor just one other with entries", own.Path))
 	case other.Entries != own.Entries:
 		return "", BadFileError(fmt.Sprintf("its %s has %d entries, and the input's %s has %d", other.Path, other.Entries, own.Path, own.Entries))
+	case own.Entries == 0:
+		return other.Path, nil
 	}
-	return other.Path, rd.compareEvents(ctx, file, friend, own, other)
+	return other.Path, rd.compareEvents(ctx, file, friend, own, other, vouched)
 }
 
-// suggestedTree is the longest of a file's trees whose name the friend has too, or else whose count it has, or else the longest.
-func (rd *Reader) suggestedTree(ctx context.Context, file, friend File) (_ tree, found bool, _ error) {
-	own, err := rd.treesOf(ctx, file)
-	others, otherErr := rd.treesOf(ctx, friend)
-	if err = cmp.Or(err, otherErr); len(own) == 0 || err != nil {
-		return tree{}, false, err
-	}
-	slices.SortStableFunc(own, func(a, b tree) int { return cmp.Compare(b.Entries, a.Entries) })
-	for _, t := range own {
-		_, err := rd.Count(ctx, friend.Size, t.Path, friend.Fetch) // which finds an empty one too
-		if _, bad := errors.AsType[BadFileError](err); !bad {
-			return t, err == nil, err
+// pairedTrees returns a tree with no path for a file that has none to compare.
+func (rd *Reader) pairedTrees(ctx context.Context, file, friend File, name string) (own, other tree, _ error) {
+	for _, f := range []File{friend, file} {
+		if isROOT, err := f.isROOT(); !isROOT {
+			return own, other, err
 		}
 	}
-	return own[max(slices.IndexFunc(own, func(t tree) bool { return slices.ContainsFunc(others, t.like) }), 0)], true, nil
+	ours, err := rd.ask(ctx, question{Size: file.Size, List: true}, file.Fetch)
+	if err != nil {
+		return own, other, ofInput(err)
+	}
+	theirs, err := rd.ask(ctx, question{Size: friend.Size, List: true}, friend.Fetch)
+	if err != nil {
+		return own, other, err
+	}
+	if own = ours.Trees.main(name); own.Path == "" {
+		own = ours.Trees.suggestedBy(theirs.Trees)
+	}
+	if own.Path == "" {
+		return own, other, nil
+	}
+	if own.Entries, err = rd.Count(ctx, file.Size, own.Path, file.Fetch); err != nil {
+		return own, other, ofInput(err)
+	}
+	if other = theirs.Trees.main(own.Path); other.Path != "" {
+		other.Entries, err = rd.Count(ctx, friend.Size, other.Path, friend.Fetch)
+	}
+	return own, other, err
 }
 
-// compareEvents fails if two trees number their first events differently, as CMS or ATLAS name those numbers.
-func (rd *Reader) compareEvents(ctx context.Context, file, friend File, own, other tree) error {
-	names := []string{"run", "luminosityBlock", "event", "runNumber", "mcChannelNumber", "eventNumber"}
-	numbers := func(f File, t tree) (sample, error) {
-		t.Columns = names
-		r, err := rd.ask(ctx, question{Size: f.Size, List: true, Like: []tree{t}}, f.Fetch)
-		if _, bad := errors.AsType[BadFileError](err); bad || err == nil && len(r.Trees) == 0 {
-			return sample{}, nil
-		} else if err != nil {
-			return nil, err
-		}
-		return r.Trees[0].Sample, nil
-	}
-	theirs, err := numbers(friend, other)
-	if names = slices.DeleteFunc(names, func(name string) bool { return len(theirs[name]) == 0 }); len(names) == 0 {
-		return err
-	}
-	ours, err := numbers(file, own)
-	for _, name := range names {
-		if a, b := ours[name], theirs[name]; !sameNumbers(a, b) && !sameNumbers(rounded(a), b) && !sameNumbers(a, rounded(b)) { // one may have only 32 bits
-			return BadFileError(fmt.Sprintf("its column %s differs from the input's, so it has other events, or another order", name))
-		}
+// ofInput says which of the two files an error is about.
+func ofInput(err error) error {
+	if bad, ok := errors.AsType[BadFileError](err); ok {
+		return "the input cannot be compared with it: " + bad
 	}
 	return err
 }
 
-// treesOf lists those that have entries.
-func (rd *Reader) treesOf(ctx context.Context, f File) ([]tree, error) {
-	r, err := rd.ask(ctx, question{Size: f.Size, List: true}, f.Fetch)
-	return slices.DeleteFunc(r.Trees, func(t tree) bool { return t.Summed }), err
+func (rd *Reader) compareEvents(ctx context.Context, file, friend File, own, other tree, vouched bool) error {
+	theirs, err := rd.ask(ctx, question{Size: friend.Size, Tree: other.Path, Number: true}, friend.Fetch)
+	if err != nil {
+		return err
+	}
+	var ours reply
+	if len(theirs.Numbering.Columns) > 0 {
+		if ours, err = rd.ask(ctx, question{Size: file.Size, Tree: own.Path, Number: true}, file.Fetch); err != nil {
+			return ofInput(err)
+		}
+	}
+	proven := false
+	for _, name := range slices.Sorted(maps.Keys(ours.Numbering.Columns)) {
+		a, b := ours.Numbering.Columns[name], theirs.Numbering.Columns[name]
+		if b == nil {
+			continue
+		}
+		if !a.agrees(b) {
+			return BadFileError(fmt.Sprintf("its column %s differs from the input's, so it has other events, or another order", b.Name))
+		}
+		proven = proven || numbersEvents(name) && (a.Varies && b.Varies || own.Entries == 1)
+	}
+	switch {
+	case proven:
+		return nil
+	case theirs.Numbering.Reshuffled:
+		return BadFileError("it was written by several threads, which change the order of the entries: write it with one, or copy the input's column event or eventNumber into it")
+	case !vouched:
+		return ErrUnproven
+	}
+	return nil
 }
 
 func (f File) isROOT() (bool, error) {
@@ -92,15 +111,34 @@ func (f File) isROOT() (bool, error) {
 	return err == nil && start.String() == magic, err
 }
 
-// mainTree is the one of that name, or else the only one that has entries.
-func (rd *Reader) mainTree(ctx context.Context, f File, name string) (_ tree, found bool, _ error) {
-	entries, err := rd.Count(ctx, f.Size, name, f.Fetch)
-	if _, bad := errors.AsType[BadFileError](err); !bad {
-		return tree{Path: name, Entries: entries}, err == nil, err
+// main is the tree of that name, or else the only one that has entries.
+func (all trees) main(name string) tree {
+	if i := slices.IndexFunc(all, func(t tree) bool { return t.Path == plainPath(name) }); i >= 0 {
+		return tree{name, all[i].Entries}
 	}
-	all, err := rd.treesOf(ctx, f)
-	if len(all) != 1 || err != nil {
-		return tree{}, false, err
+	if filled := all.filled(); len(filled) == 1 {
+		return filled[0]
 	}
-	return all[0], true, nil
+	return tree{}
+}
+
+func (all trees) filled() trees {
+	return slices.DeleteFunc(slices.Clone(all), func(t tree) bool { return t.Entries == 0 })
+}
+
+// suggestedBy is the longest tree whose name a friend has too, or else whose count it has, or else the longest.
+func (all trees) suggestedBy(friend trees) tree {
+	filled := all.filled()
+	slices.SortStableFunc(filled, func(a, b tree) int { return cmp.Compare(b.Entries, a.Entries) })
+	for _, alike := range []func(a, b tree) bool{
+		func(a, b tree) bool { return a.Path == b.Path },
+		func(a, b tree) bool { return a.Entries == b.Entries },
+	} {
+		for _, t := range filled {
+			if slices.ContainsFunc(friend, func(other tree) bool { return alike(t, other) }) {
+				return t
+			}
+		}
+	}
+	return append(filled, tree{})[0]
 }

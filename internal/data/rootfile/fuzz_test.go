@@ -37,6 +37,8 @@ func FuzzReaders(f *testing.F) {
 		check(rd.Chunks(t.Context(), fileOf(data), all))
 		for _, tree := range []string{"Events", "Columns", "deep/Runs"} {
 			check(countIn(t, &rd, data, tree))
+			check(rd.View(t.Context(), fileOf(data), tree, nil))
+			check(rd.Befriend(t.Context(), fileOf(data), fileOf(data), tree, true))
 			ranges, err := locateIn(t, &rd, data, tree, "*")
 			if check(ranges, err); slices.ContainsFunc(ranges, func(r Range) bool { return !all.Cover(r) }) {
 				t.Errorf("a file of %d bytes has %v", len(data), ranges)

@@ -1,5 +1,5 @@
-// Package rootfile reads what tess must know of ROOT files: how many entries a tree has, which trees an output has
-// copied whole, and where each column lies.
+// Package rootfile reads what tess must know of ROOT files: how many entries a tree has, whether a friend has its
+// events, where each column lies, and how to hide the file's other objects from a range.
 package rootfile
 
 import (
@@ -43,6 +43,12 @@ const ErrTooMuch = BadFileError("its description is too large")
 // Fetch copies some of a file's bytes.
 type Fetch func(w io.Writer, offset, length int64) error
 
+// A File is one that a Reader's helper is to read.
+type File struct {
+	Size  int64
+	Fetch Fetch
+}
+
 // A Reader reads in helper processes, so that no file can bring down its caller or leave it larger.
 // Helpers end when they have had nothing to do for a moment. The zero value is ready, and safe for concurrent use.
 type Reader struct {
@@ -59,10 +65,12 @@ type (
 	question struct {
 		Size int64
 		Tree string // to count
-		List bool   // in place of that; see trees
-		Like []tree
 
-		Locate          []selection // or in place of either
+		// Each of these asks for something else.
+		List, Number    bool
+		View            bool
+		Shown           []string
+		Locate          []selection
 		Learn, Finished bool
 		Chunks          bool
 		Read            Ranges
@@ -70,7 +78,9 @@ type (
 	reply struct {
 		Offset, Length int64
 		Entries        int64
-		Trees          []tree
+		Trees          trees
+		Numbering      numbering
+		View           *View
 		Located        []Ranges
 		Learned        selection
 		Problem        string
@@ -204,7 +214,11 @@ func init() { //nolint:gochecknoinits // see above
 		exitIf(in.Decode(&q))
 		switch file := (&remote{in: in, out: out, size: q.Size}); {
 		case q.List:
-			r.Trees, err = trees(file, q.Size, q.Like)
+			r.Trees, err = listTrees(file, q.Size)
+		case q.Number:
+			r.Numbering, err = number(file, q.Size, q.Tree)
+		case q.View:
+			r.View, err = view(file, q.Size, q.Tree, q.Shown)
 		case q.Locate != nil:
 			r.Located, err = locate(file, q.Size, q.Locate)
 		case q.Chunks:

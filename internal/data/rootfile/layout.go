@@ -48,6 +48,14 @@ type column struct {
 	children []*column
 	needs    []*column // those without which it cannot be read, beside its parent
 	chunks   Ranges    // its own baskets or pages, in the order of their entries
+
+	// The rest is for reading event numbers.
+	leaf    *leaf    // if it is a TLeaf
+	leaves  []*leaf  // of a branch
+	kept    [][]byte // its baskets that are in the tree's record
+	forms   []stored // of a field
+	pages   []page   // of a field whose name has a role
+	repeats bool     // it is a collection, or in one
 }
 
 func (c *column) adopt(child *column) {

@@ -1,13 +1,10 @@
 package rootfile
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"strings"
 
 	"go-hep.org/x/hep/groot/rbytes"
 	"go-hep.org/x/hep/groot/riofs"
@@ -150,8 +147,12 @@ func readRNTuple(top *column, file *riofs.File, data []byte) error {
 			for _, owner := range owners[:cluster.i32()] {
 				pages := cluster.frame()
 				for range pages.i32() {
-					hasChecksum, at := pages.i32() < 0, pages.locator(0)
-					if hasChecksum {
+					count := pages.i32()
+					at := pages.locator(max(count, -count) * owner.bytes)
+					if !owner.repeats && roleOf(owner.name) != "" {
+						owner.pages = append(owner.pages, page{owner.stored, at})
+					}
+					if count < 0 { // it has a checksum
 						at.Stored += pageChecksum
 					}
 					owner.chunks = append(owner.chunks, Range{int64(at.Seek), int64(at.Seek + at.Stored)})
@@ -162,89 +163,58 @@ func readRNTuple(top *column, file *riofs.File, data []byte) error {
 	return nil
 }
 
-// readFields gives top the fields of some schemas, and returns the field of each of the format's columns.
-func readFields(top *column, schemas ...cursor) (owners []*column) {
+// An owned is one of the format's columns, with its field.
+type owned struct {
+	*column
+	stored
+}
+
+// A page is some of a column's numbers.
+type page struct {
+	stored
+	link
+}
+
+// readFields gives top the fields of some schemas, and returns the format's columns.
+func readFields(top *column, schemas ...cursor) (owners []owned) {
 	var fields []*column
 	for _, lists := range schemas {
 		if len(lists) == 0 {
 			continue
 		}
 		for _, field := range lists.frames() {
-			id, name := field.field()
+			id, name, repeats := field.field()
 			parent := top
 			if id != int64(len(fields)) {
 				parent = fields[id]
 			}
-			fields = append(fields, &column{name: name})
+			fields = append(fields, &column{name: name, repeats: repeats || parent.repeats})
 			parent.adopt(fields[len(fields)-1])
 		}
-		for _, stored := range lists.frames() {
-			stored.take(2 + 2) // its type and width
-			owners = append(owners, fields[stored.i32()])
+		for _, record := range lists.frames() {
+			const isDeferred = 1
+			s := stored{kind: record.u16(), bytes: int64(record.u16() / 8)}
+			field, flags := fields[record.i32()], record.u16()
+			if record.u16(); flags&isDeferred != 0 { // after the number of its representation
+				s.first = record.i64()
+			}
+			owners, field.forms = append(owners, owned{field, s}), append(field.forms, s)
 		}
 		for _, alias := range lists.frames() {
 			source, projected := owners[alias.i32()], fields[alias.i32()]
-			projected.needs = append(projected.needs, source)
+			projected.needs = append(projected.needs, source.column)
 		}
 	}
 	return owners
 }
 
-// field takes the start of a field's description. One at the top is its own parent.
-func (c *cursor) field() (parent int64, name string) {
+// field takes the start of a field's description. One at the top is its own parent. One that repeats may have any number of values in an entry.
+func (c *cursor) field() (parent int64, name string, repeats bool) {
+	const leaf, record, isArray = 0, 2, 1
 	c.take(4 + 4) // its versions
 	parent = c.i32()
-	c.take(2 + 2) // its role and flags
-	return parent, c.text()
-}
-
-// addRNTuple adds the first page of each field that holds a number or an array of them, or of only some.
-func (s sample) addRNTuple(file *riofs.File, key *riofs.Key, only []string) error {
-	data, err := dataOf(file, key)
-	if err != nil {
-		return err
-	}
-	a, _, groups, err := clusterGroups(file, data)
-	if err != nil {
-		return err
-	}
-	header, headerErr := schema(file, a)
-	clusters, err := pageLists(file, groups[0])
-	if err := cmp.Or(headerErr, err); err != nil {
-		return err
-	}
-	cluster := clusters[0]
-	cluster.i32() // how many columns follow
-	names := fieldNames(header.frames())
-	for _, column := range header.frames() {
-		kind, width, field := column.u16(), int64(column.u16()/8), column.i32()
-		pages := cluster.frame()
-		number, split := numberOf(kind, width)
-		if number == nil || only != nil && !slices.Contains(only, names[field]) || pages.i32() == 0 {
-			continue
-		}
-		count := pages.i32()
-		count = max(count, -count) // the sign tells of a checksum
-		at := pages.locator(count * width)
-		page, err := unpack(file, at.Seek, at.Stored, at.Length)
-		if err != nil {
-			return err
-		}
-		values := make([]float64, min(count, sampled))
-		for i := range int64(len(values)) {
-			var bits uint64
-			for b := range width {
-				at := i*width + b
-				if split {
-					at = b*count + i
-				}
-				bits |= uint64(page[at]) << (8 * b)
-			}
-			values[i] = number(bits)
-		}
-		s[names[field]] = values
-	}
-	return nil
+	role, flags := c.u16(), c.u16()
+	return parent, c.text(), role != leaf && role != record || flags&isArray != 0
 }
 
 // locator takes the place of bytes that unpack to a length.
@@ -254,37 +224,6 @@ func (c *cursor) locator(length int64) link {
 		panic("it has a locator of an unusual kind")
 	}
 	return link{Seek: uint64(c.i64()), Stored: uint64(stored), Length: uint64(length)}
-}
-
-// fieldNames names each field as a tree would its branch: the items of an array have the array's name.
-func fieldNames(fields []cursor) (names []string) {
-	for id, field := range fields {
-		parent, name := field.field()
-		if parent != int64(id) {
-			name = strings.TrimSuffix(names[parent]+"."+name, "._0")
-		}
-		names = append(names, name)
-	}
-	return names
-}
-
-// numberOf returns how to read the values of a type of column, or nil if they are not whole or floating-point numbers.
-// A split page has all their first bytes, then all their second, and so on.
-func numberOf(kind uint16, width int64) (number func(bits uint64) float64, split bool) {
-	const firstSplit = 0x11
-	switch split = kind >= firstSplit; kind {
-	case 0x03, 0x05, 0x07, 0x09:
-		return func(bits uint64) float64 { return float64(int64(bits<<(64-8*width)) >> (64 - 8*width)) }, split
-	case 0x11, 0x13, 0x15: // zigzag
-		return func(bits uint64) float64 { return float64(int64(bits>>1) ^ -int64(bits&1)) }, split
-	case 0x04, 0x06, 0x08, 0x0A, 0x12, 0x14, 0x16:
-		return func(bits uint64) float64 { return float64(bits) }, split
-	case 0x0C, 0x18:
-		return func(bits uint64) float64 { return float64(math.Float32frombits(uint32(bits))) }, split
-	case 0x0D, 0x19:
-		return math.Float64frombits, split
-	}
-	return nil, false
 }
 
 // unpack has groot read and decompress some bytes of the file, by describing them as a key with no header.

@@ -1,6 +1,7 @@
 package rootfile
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 
 // magic starts every ROOT file.
 const magic = "root"
+
+// headerSize covers the fields of either form of header.
+const headerSize = 64
 
 const folderClass = "TDirectoryFile"
 
@@ -79,8 +83,12 @@ func countKey(file *riofs.File, key *riofs.Key, tree string) (n int64, err error
 
 // dataOf unpacks a key's data. groot takes that a little at a time, which would cost a round trip each, so it is first asked for whole.
 func dataOf(file *riofs.File, key *riofs.Key) ([]byte, error) {
-	if _, err := file.ReadAt(make([]byte, min(key.Nbytes(), maxRead+1)), key.SeekKey()); err != nil {
+	record := make([]byte, min(key.Nbytes(), maxRead+1))
+	if _, err := file.ReadAt(record, key.SeekKey()); err != nil {
 		return nil, err
+	}
+	if data := record[key.KeyLen():]; len(data) != int(key.ObjLen()) && bytes.HasPrefix(data, []byte("CS")) {
+		return nil, errors.New("it has ROOT's oldest compression, which tess does not read: write it again, as `hadd -f101 new.root old.root` does")
 	}
 	return key.Bytes()
 }
@@ -104,7 +112,6 @@ func (headed) Close() error { return nil }
 // open shows groot the file without its class descriptions. A count needs none, and groot
 // refuses those of a ROOT newer than itself.
 func open(r io.ReaderAt, size int64) (*riofs.File, error) {
-	const headerSize = 64
 	h := headed{io.NewSectionReader(r, 0, size), make([]byte, headerSize)}
 	if _, err := h.SectionReader.ReadAt(h.header, 0); err != nil || string(h.header[:4]) != magic {
 		return nil, errors.New("it is not a ROOT file")
@@ -115,19 +122,50 @@ func open(r io.ReaderAt, size int64) (*riofs.File, error) {
 	}
 	clear(h.header[seekInfo.Offset:seekInfo.End])
 	file, err := riofs.NewReader(h)
-	if err != nil {
+	switch {
+	case err == nil && len(file.Keys()) > 0:
+	case readFolder(topFolder(h.header), section(r, size)).head == nil:
+		return nil, errors.New("it was never closed, so it has no list of its objects: have ROOT recover it, as `hadd new.root old.root` does")
+	case err != nil:
 		return nil, fmt.Errorf("it is damaged: %w", err)
 	}
 	return file, nil
 }
 
-// headerFields returns where a file ends, and which bytes of its header say where its class descriptions are.
-func headerFields(header []byte) (end int64, seekInfo Range) {
+// section returns a function that reads some of a file, or fewer bytes at its end. That panics at an error.
+func section(r io.ReaderAt, size int64) func(offset, length int64) []byte {
+	return func(offset, length int64) []byte {
+		if offset < 0 || offset >= size || length < 0 || length > maxRead {
+			panic("a record lies outside it")
+		}
+		data := make([]byte, min(length, size-offset))
+		if _, err := r.ReadAt(data, offset); err != nil {
+			panic(err)
+		}
+		return data
+	}
+}
+
+// endField says which bytes of a header say where the file ends. The header's other offsets are as wide.
+func endField(header []byte) Range {
 	const firstLargeVersion = 1_000_000
 	if bigEndian(header[4:8]) >= firstLargeVersion {
-		return bigEndian(header[12:20]), Range{45, 53}
+		return Range{12, 20}
 	}
-	return bigEndian(header[12:16]), Range{37, 41}
+	return Range{12, 16}
+}
+
+// headerFields returns where a file ends, and which bytes of its header say where its class descriptions are.
+func headerFields(header []byte) (end int64, seekInfo Range) {
+	field := endField(header)
+	width := field.End - field.Offset
+	return bigEndian(header[field.Offset:field.End]), Range{29 + 2*width, 29 + 3*width}
+}
+
+// topFolder returns where the record of a file's top folder is: after the first key, and the file's name.
+func topFolder(header []byte) int64 {
+	field := endField(header)
+	return bigEndian(header[8:12]) + bigEndian(header[2*field.End-field.Offset+8:][:4])
 }
 
 func bigEndian(field []byte) int64 {

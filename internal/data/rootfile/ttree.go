@@ -42,20 +42,22 @@ func (r treeReader) skipObjects(n int) {
 	}
 }
 
-// skipTObject passes the base of all classes, which alone has no length.
-func (r treeReader) skipTObject() {
+// tObject reads the flags in the base of all classes, which alone has no length.
+func (r treeReader) tObject() (flags uint32) {
 	const isReferenced = 1 << 4
 	r.ReadHeader("", anyVersion)
-	if r.skip(4); r.ReadU32()&isReferenced != 0 {
+	r.skip(4)
+	if flags = r.ReadU32(); flags&isReferenced != 0 {
 		r.skip(2)
 	}
+	return flags
 }
 
 // name reads a TNamed.
 func (r treeReader) name() string {
 	_, leave := r.enter()
 	defer leave()
-	r.skipTObject()
+	r.tObject()
 	return r.ReadString()
 }
 
@@ -70,6 +72,17 @@ func (r treeReader) enterTTree(class string) (version int16, _ error) {
 	}
 	r.skipObjects(4) // TNamed, TAttLine, TAttFill and TAttMarker
 	return version, nil
+}
+
+// isReshuffled reads a tree's flag kEntriesReshuffled.
+func isReshuffled(class string, data []byte) bool {
+	r := treeReader{RBuffer: rbytes.NewRBuffer(data, nil, 0, nil)}
+	if class != "TTree" {
+		r.enter()
+	}
+	r.enter()
+	r.enter() // its TNamed
+	return r.tObject()&(1<<19) != 0
 }
 
 // integersBy is the version of TTree by which its counts had all become 64-bit integers.
@@ -123,11 +136,11 @@ func (r treeReader) branches(parent *column) {
 	}
 }
 
-// array reads the branches and leaves in a TObjArray.
+// array reads the branches, leaves and baskets in a TObjArray.
 func (r treeReader) array() (items []*column) {
 	_, leave := r.enter()
 	defer leave()
-	r.skipTObject()
+	r.tObject()
 	r.ReadString()
 	n := r.ReadI32()
 	r.skip(4) // its lower bound
@@ -159,7 +172,10 @@ func (r treeReader) pointer() *column {
 	r.objects[start+tagOffset] = c
 	switch class := r.classes[tag&^isClass]; {
 	case strings.HasPrefix(class, "TLeaf"):
-		r.leaf(c)
+		r.leaf(c, class)
+	case class == "TBasket":
+		c.kept = [][]byte{make([]byte, min(start+4+word&^hasLength-r.Pos(), r.Len()))}
+		r.ReadArrayU8(c.kept[0])
 	case class == "TBranch":
 		r.branch(c)
 	case class == "TBranchElement":
@@ -174,12 +190,22 @@ func (r treeReader) pointer() *column {
 	return c
 }
 
-func (r treeReader) leaf(c *column) {
+func (r treeReader) leaf(c *column, class string) {
 	r.enter()
-	r.enter() // its base, TLeaf
-	r.skipObjects(1)
-	r.skip(3*4 + 2) // its length, width, offset and flags
-	c.needs = append(c.needs, r.pointer())
+	_, leave := r.enter() // its base, TLeaf
+	name, length, width := r.name(), r.ReadI32(), r.ReadI32()
+	r.skip(4 + 1) // its offset, and whether it has a range
+	unsigned, count := r.ReadBool(), r.pointer()
+	var code int32
+	if leave(); class == "TLeafElement" {
+		r.skip(4)
+		code = r.ReadI32()
+	}
+	c.needs = append(c.needs, count)
+	c.leaf = &leaf{name, formOfLeaf(class, code, unsigned), int64(length) * int64(width), count != nil || class == "TLeafC"}
+	if c.leaf.form.Bytes > 0 { // the width is that in memory
+		c.leaf.bytes = int64(length) * c.leaf.form.Bytes
+	}
 }
 
 func (r treeReader) branchElement(c *column) {
@@ -219,8 +245,11 @@ func (r treeReader) branch(c *column) {
 	r.branches(c)
 	for _, leaf := range r.array() {
 		c.needs, leaf.needs = append(c.needs, leaf), append(leaf.needs, c)
+		if leaf.leaf != nil {
+			c.leaves = append(c.leaves, leaf.leaf)
+		}
 	}
-	r.skipObjects(1) // the baskets that are kept in this record
+	kept := r.array()
 	if baskets > r.Len() {
 		panic("a branch has more baskets than its record has bytes")
 	}
@@ -237,6 +266,9 @@ func (r treeReader) branch(c *column) {
 		if offset != 0 && size > 0 {
 			c.chunks = append(c.chunks, Range{offset, offset + int64(size)})
 		}
+	}
+	for _, basket := range kept {
+		c.kept = append(c.kept, basket.kept...)
 	}
 	if otherFile := r.ReadString(); otherFile != "" {
 		c.chunks = nil

@@ -46,7 +46,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 			"name no_hold private after skip_failed skip_failed_percent text hard_time priority keeping reuse",
 	},
 	"Program": {
-		always: "command env outputs stream stream_as slices checkpoint image_path save_signal result entries entries_per_step " +
+		always: "command env outputs stream stream_as slices checkpoint image_path save_signal result entries entries_per_step also_read strict_inputs " +
 			"discard_files stay_up whole_reads sample sample_stretches cuts_stretches seeds_per_file",
 		join:    "merge keep_steps",
 		ignored: "save_every_s columns preview", // without entries_per_step, any ranges that cover a file are as good as any others
@@ -64,7 +64,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	},
 	"AttemptID":   {told: "job", held: "task", ignored: "attempt piece handout"},
 	"Shown":       {always: "path env python_path other_path", held: "tree"}, // by its content
-	"NamedInputs": {always: "name inputs"},
+	"NamedInputs": {always: "name inputs listed"},
 	"Seeds":       {always: "key first user_key"},
 	"Input":       {always: "file packs", ignored: "capability"},
 	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions paths_at"},

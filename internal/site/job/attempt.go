@@ -77,6 +77,7 @@ type Attempt struct {
 
 	counted  plan.Counted
 	friends  friendships
+	views    views
 	resident *stayup.Resident // the program, if it stays up and has been started
 
 	probation *probation // of the last run

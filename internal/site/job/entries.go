@@ -42,16 +42,21 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 			want = min(want, s.WantEarly(time.Since(s.Since)))
 		}
 	})
-	return base + a.counted.Reach(slice, limit-base, want), nil
+	end := base + a.counted.Reach(slice, limit-base, want)
+	return end, a.views.show(ctx, a, step, end)
+}
+
+func (a *Attempt) rootFile(ctx context.Context, in *api.Input) rootfile.File {
+	return rootfile.File{Size: in.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
+		return a.meter.Copy(ctx, w, in, offset, length)
+	}}
 }
 
 func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entries.Division, err error) {
 	tree := a.b.GetProgram().GetEntries()
 	d.Steps, d.PerRun = steps, int64(min(a.b.GetProgram().GetEntriesPerStep(), 1<<62))
 	d.Most = int64(a.b.GetProgram().GetSeedsPerFile())
-	d.Entries, err = a.runner.counter.Count(ctx, in.GetFile().GetSize(), tree, func(w io.Writer, offset, length int64) error {
-		return a.meter.Copy(ctx, w, in, offset, length)
-	})
+	d.Entries, err = a.runner.counter.Count(ctx, in.GetFile().GetSize(), tree, a.rootFile(ctx, in).Fetch)
 	if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
 		return d, fault.Blame("cannot count the entries of %s (--entries): %v", tree, bad)
 	}

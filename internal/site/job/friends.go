@@ -3,7 +3,6 @@ package job
 import (
 	"context"
 	"errors"
-	"io"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/rootfile"
@@ -16,24 +15,22 @@ type friendships struct {
 	trees    map[string]string // by friend's name: its tree that goes with the input's
 }
 
-// check fails unless each friend of a step's inputs has their entries. ROOT itself would only warn, and go on with stale values.
+// check fails unless each friend of a step's inputs is known to have their events. ROOT itself would only warn, and go on with stale values.
 func (f *friendships) check(ctx context.Context, a *Attempt, step int) error {
 	from, to := a.plan.Inputs(step)
 	if len(a.b.GetFriends()) == 0 || from == f.from && to == f.to {
 		return nil
 	}
-	open := func(in *api.Input) rootfile.File {
-		return rootfile.File{Size: in.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
-			return a.meter.Copy(ctx, w, in, offset, length)
-		}}
-	}
 	trees, wanted := map[string]string{}, a.b.GetProgram().GetEntries()
 	for i := from; i < to; i++ {
 		for _, named := range a.b.GetFriends() {
-			friend := named.GetInputs()[i]
-			tree, err := a.runner.counter.Befriend(ctx, open(a.b.GetInputs()[i]), open(friend), wanted)
+			input, friend := a.b.GetInputs()[i], named.GetInputs()[i]
+			tree, err := a.runner.counter.Befriend(ctx, a.rootFile(ctx, input), a.rootFile(ctx, friend), wanted, named.GetListed() || related(input.GetFile(), friend.GetFile()))
 			if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
-				return fault.Blame("%s cannot be the friend of %s (--friend %s): %v", friend.GetFile().Shown(), a.b.GetInputs()[i].GetFile().Shown(), named.GetName(), bad)
+				if bad == rootfile.ErrUnproven {
+					bad += rootfile.BadFileError(". Copy that column into the friend, or say which files pair with --friend-list " + named.GetName() + "=FILE")
+				}
+				return fault.Blame("%s cannot be the friend of %s (--friend %s): %v", friend.GetFile().Shown(), input.GetFile().Shown(), named.GetName(), bad)
 			} else if err != nil {
 				return err
 			}
@@ -44,4 +41,10 @@ func (f *friendships) check(ctx context.Context, a *Attempt, step int) error {
 	}
 	*f = friendships{from, to, trees}
 	return nil
+}
+
+// related reports whether a friend goes with an input by its origin. The leader pairs an output only with what it was made from, or beside.
+func related(input, friend *api.File) bool {
+	maker, _ := friend.Maker()
+	return maker != 0 || friend.GetId() == input.GetId()
 }

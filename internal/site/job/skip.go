@@ -2,12 +2,14 @@ package job
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/entries"
 	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/inputs"
 	"example.org/tess/internal/site/job/saves"
 )
 
@@ -56,8 +58,11 @@ func (a *Attempt) maySkip(ctx context.Context, err error) bool {
 	return fault.Outcome(err) == api.Outcome_OUTCOME_INPUT_UNAVAILABLE || stepsFault(err) && a.b.GetTries() >= lastTry
 }
 
-// stepsFault reports whether err is the failure of one step. Time and disk are the whole job's.
+// stepsFault reports whether err is the failure of one step. Time and disk are the whole job's, and so is what its ranges may read.
 func stepsFault(err error) bool {
+	if _, hidden := errors.AsType[inputs.HiddenError](err); hidden {
+		return false
+	}
 	return fault.Outcome(err) == api.Outcome_OUTCOME_FAILED || fault.Outcome(err) == api.Outcome_OUTCOME_OUT_OF_MEMORY
 }
 

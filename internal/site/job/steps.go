@@ -32,9 +32,6 @@ func (a *Attempt) runSteps(ctx context.Context) error {
 			return a.plan.During(step, err)
 		}
 		took = time.Since(start)
-		if err := repeatedTree(a.progress.Done, done); err != nil {
-			return err
-		}
 		done.Site = a.reusing.takeSite()
 		a.finish(done)
 		a.pacer.ran(a, step, done, took.Seconds())
@@ -62,9 +59,6 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done saves.Finished, e
 	if err == nil && a.counted.Covers(step) {
 		first, last := a.counted.Between(step, done.End)
 		done.Entries, done.Of = last-first, new(a.counted.Entries+a.counted.LeftOut)
-	}
-	if err == nil && a.counted.IsPart(step, done.End) {
-		done.Copied, err = a.copiedTrees(ctx, step, done.Outputs)
 	}
 	return done, err
 }

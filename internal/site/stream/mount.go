@@ -64,9 +64,10 @@ func newMount(device *os.File, pending func(thread uint32) []syscall.Signal, map
 // Show makes a folder that holds the session's i-th input under its own name.
 func (m *Mount) Show(folder string, s *Session, i int) {
 	ctx := context.Background()
+	in, _ := s.shown(i)
 	dir := m.root.NewPersistentInode(ctx, &fs.Inode{}, fs.StableAttr{Mode: unix.S_IFDIR})
-	node := m.root.NewPersistentInode(ctx, &file{mount: m, session: s, input: s.inputs[i], made: time.Now()}, fs.StableAttr{})
-	dir.AddChild(path.Base("/"+s.inputs[i].GetFile().GetPath()), node, false)
+	node := m.root.NewPersistentInode(ctx, &file{mount: m, session: s, input: in, made: time.Now()}, fs.StableAttr{})
+	dir.AddChild(path.Base("/"+in.GetFile().GetPath()), node, false)
 	m.root.AddChild(folder, dir, false)
 }
 
@@ -80,10 +81,14 @@ func (m *Mount) Hide(folder string) {
 
 // Expect says that the program, from now on, is to open the inputs from one up to another as files.
 func (s *Session) Expect(from, to int) {
-	if slices.Equal(s.expected, s.inputs[from:to]) {
+	expected := make([]*api.Input, to-from)
+	for i := range expected {
+		expected[i], _ = s.shown(from + i)
+	}
+	if slices.Equal(s.expected, expected) {
 		return
 	}
-	s.expected = s.inputs[from:to]
+	s.expected = expected
 	if r := s.current(); r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()

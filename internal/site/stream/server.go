@@ -100,6 +100,9 @@ type Session struct {
 	mu     sync.Mutex
 	run    *run     // nil between runs
 	sights []*sight // the latest first
+	// See Replace.
+	others   map[int]*api.Input
+	replaced map[int]bool
 }
 
 // Open gives inputs URLs that only the caller knows, until Close. They are numbered from first.
@@ -142,8 +145,9 @@ func (s *Server) Close() {
 // URL is the address of the i-th input. It ends in the file's name, by which
 // readers choose a format, and holds nothing that a shell or uproot would interpret.
 func (s *Session) URL(i int) string {
-	name := url.QueryEscape(path.Base(s.inputs[i].GetFile().GetPath()))
-	return fmt.Sprintf("%s/%d/%s", s.prefix, s.first+i, strings.ReplaceAll(name, "+", "%20"))
+	in, folder := s.shown(i)
+	name := url.QueryEscape(path.Base(in.GetFile().GetPath()))
+	return fmt.Sprintf("%s/%s/%s", s.prefix, folder, strings.ReplaceAll(name, "+", "%20"))
 }
 
 // Begin answers reads until end is called, which cuts those in progress. failed, which must not call the session,
@@ -204,15 +208,14 @@ func (s *Server) find(urlPath string) (*Session, *api.Input) {
 	s.mu.Lock()
 	session := s.sessions[parts[1]]
 	s.mu.Unlock()
-	i, err := strconv.Atoi(parts[2])
-	if session == nil || err != nil {
+	if session == nil {
 		return nil, nil
 	}
-	i -= session.first
-	if i < 0 || i >= len(session.inputs) || parts[3] != path.Base(session.inputs[i].GetFile().GetPath()) {
+	in := session.in(parts[2])
+	if in == nil || parts[3] != path.Base(in.GetFile().GetPath()) {
 		return nil, nil
 	}
-	return session, session.inputs[i]
+	return session, in
 }
 
 func (s *Server) serve(w http.ResponseWriter, req *http.Request) {

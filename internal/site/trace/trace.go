@@ -79,6 +79,8 @@ const (
 	Untraceable
 	// Lent says that the program has crashed, and has had a debugger look at it. It runs on, but is no longer seen in full.
 	Lent
+	// Strayed says that the program has read far into the hole at the end of an input. Its details are the name of that one's sums, and the offset.
+	Strayed
 	// Cramped says that a process has failed after it met a limit of the site's.
 	Cramped
 	// Dated says that the program has given a file a date of its choice.

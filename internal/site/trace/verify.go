@@ -99,7 +99,8 @@ func (t *tracer) intact(th *thread, fd int, from origin, count int64) bool {
 	}
 	first, blocks := offset/block, (offset%block+count+block-1)/block
 	want := make([]byte, blocks*crc32.Size)
-	if _, err := sums.ReadAt(want, first*crc32.Size); errors.Is(err, io.EOF) { // another thread has moved the position
+	if _, err := sums.ReadAt(want, first*crc32.Size); errors.Is(err, io.EOF) { // another thread has moved the position, or the file ends in a hole
+		t.noteStray(name, sums, offset+count)
 		return true
 	}
 	if got, _ := SumBlocks(io.NewSectionReader(file, first*block, blocks*block)); bytes.Equal(got, want) {

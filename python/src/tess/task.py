@@ -151,6 +151,7 @@ class Inputs(Needs, total=False):
     max_jobs: int
     priority: int
     entries_per_step: int
+    also_read: str | Sequence[str]
     sample: str | float
     preview: bool
     save_every: str
@@ -159,6 +160,7 @@ class Inputs(Needs, total=False):
     glob: str
     with_: Mapping[str, str | Task]
     friend: Mapping[str, str | Task]
+    friend_list: Mapping[str, str | os.PathLike[str]]
     each: Mapping[str, Iterable[object]]
     gather: bool
     skip_failed: int | str

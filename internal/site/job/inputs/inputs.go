@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/meter"
 	"example.org/tess/internal/site/job/plan"
@@ -21,6 +22,9 @@ type Inputs interface {
 	Disk() int64
 	// Await returns when a program in box can read a step's inputs. Steps only go forward.
 	Await(ctx context.Context, box *sandbox.Sandbox, step int) error
+	// Show has the program get a view for the i-th input, which has been awaited, or with nil the input itself. An input has only one view.
+	// To read one of its hidden objects is a Failure.
+	Show(ctx context.Context, i int, v *rootfile.View) error
 	// Name is what the program gets for the i-th input, once that has been awaited.
 	Name(i int) string
 	// Close ends them. If the program stays up, linger is set, and may be given what must wait until it has stopped reading.
@@ -132,6 +136,7 @@ type none struct{}
 
 func (none) Disk() int64                                        { return 0 }
 func (none) Await(context.Context, *sandbox.Sandbox, int) error { return nil }
+func (none) Show(context.Context, int, *rootfile.View) error    { return nil }
 func (none) Name(int) string                                    { return "" }
 func (none) Close(func(func()))                                 {}
 func (none) Check() error                                       { return nil }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
@@ -36,6 +37,18 @@ func (in *mounted) Await(ctx context.Context, box *sandbox.Sandbox, step int) (e
 	}
 	in.session.Expect(from, to)
 	return in.streamed.Await(ctx, box, step)
+}
+
+func (in *mounted) Show(ctx context.Context, i int, v *rootfile.View) error {
+	if in.viewed[i] == (v != nil) {
+		return nil
+	}
+	in.mount.Hide(in.folder(i))
+	in.showView(i, v != nil)
+	err := in.streamed.Show(ctx, i, v)
+	in.mount.Show(in.folder(i), in.session, i)
+	in.session.Expect(in.from, in.to)
+	return err
 }
 
 func (in *mounted) hideUpTo(end int) {

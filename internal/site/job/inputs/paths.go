@@ -12,7 +12,15 @@ import (
 // paths says where inputs that are files lie, whether they are copies or not, so that a job can move from one kind of machine to the other.
 type paths struct {
 	Config
-	box *sandbox.Sandbox // nil until a step is awaited
+	box    *sandbox.Sandbox // nil until a step is awaited
+	viewed map[int]bool     // the inputs for which the program gets a view
+}
+
+func (in *paths) showView(i int, on bool) {
+	if in.viewed == nil {
+		in.viewed = map[int]bool{}
+	}
+	in.viewed[i] = on
 }
 
 func (in *paths) size(i int) int64 { return in.files[i].GetFile().GetSize() }
@@ -36,6 +44,9 @@ func (in *paths) path(i int) string {
 	folder := strconv.Itoa(int(in.Binding.GetPiece().GetFirstInput()) + i/in.Plan.Width())
 	if k := i % in.Plan.Width(); k > 0 {
 		folder += "." + in.Binding.GetFriends()[k-1].GetName()
+	}
+	if in.viewed[i] {
+		folder += "-later"
 	}
 	if in.Plan.StaysUp() {
 		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)

@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -27,6 +28,7 @@ type staged struct {
 	paths
 
 	copies   []fetched
+	views    map[int]*stagedView
 	needed   int      // inputs below it are gone
 	ordered  int      // and those below this have been sent to orders
 	again    bool     // the next step reads the same ones as this, so they stay, and may be read again while it runs
@@ -47,7 +49,7 @@ type fetched struct {
 
 func openStaged(ctx context.Context, cfg Config) *staged {
 	count := len(cfg.files)
-	in := &staged{paths: paths{Config: cfg}, copies: make([]fetched, count), orders: make(chan int, count)}
+	in := &staged{paths: paths{Config: cfg}, copies: make([]fetched, count), views: map[int]*stagedView{}, orders: make(chan int, count)}
 	for i := range count {
 		in.copies[i].done = make(chan struct{})
 	}
@@ -94,7 +96,7 @@ func (in *staged) fetch(ctx context.Context, i int) (*local.Item, error) {
 
 func (in *staged) Check() error {
 	for i := in.needed; i < in.ordered; i++ {
-		if s := &in.copies[i]; s.stamp.Path != "" {
+		if s := in.given(i); s.stamp.Path != "" {
 			if err := local.Intact(s.stamp); err != nil {
 				return err
 			}
@@ -107,10 +109,18 @@ func (in *staged) Check() error {
 	return files.ReadSince(now)
 }
 
+// given returns what the program gets for an input.
+func (in *staged) given(i int) *fetched {
+	if s := in.views[i]; s != nil && in.viewed[i] {
+		return &s.fetched
+	}
+	return &in.copies[i]
+}
+
 // shown returns the files that are in the sandbox.
 func (in *staged) shown() (files local.Items) {
 	for i := in.needed; i < in.ordered; i++ {
-		if s := &in.copies[i]; s.stamp.Path != "" {
+		if s := in.given(i); s.stamp.Path != "" {
 			files = append(files, s.file)
 		}
 	}
@@ -141,8 +151,9 @@ func (in *staged) Await(ctx context.Context, box *sandbox.Sandbox, step int) err
 	}
 	for ; in.needed < from; in.needed++ {
 		<-in.copies[in.needed].done
-		in.release(in.needed)
-		if err := os.RemoveAll(filepath.Dir(in.path(in.needed))); err != nil {
+		in.copies[in.needed].release()
+		in.showView(in.needed, false)
+		if err := cmp.Or(in.dropView(in.needed), os.RemoveAll(filepath.Dir(in.path(in.needed)))); err != nil {
 			return err
 		}
 	}
@@ -169,7 +180,11 @@ func (in *staged) show(i int) error {
 	if s.err != nil || s.stamp.Path != "" {
 		return s.err
 	}
-	if s.stamp, s.err = s.file.Stamp.Link(in.path(i)); s.err == nil {
+	return in.link(s, in.path(i))
+}
+
+func (in *staged) link(s *fetched, path string) error {
+	if s.stamp, s.err = s.file.Stamp.Link(path); s.err == nil {
 		s.unsum, s.err = in.box.CheckReads(s.stamp.Path, s.file.Blocks)
 	}
 	return s.err
@@ -231,8 +246,8 @@ func (in *staged) awaitRange(ctx context.Context, from, to int) error {
 	return nil
 }
 
-func (in *staged) release(i int) {
-	if s := &in.copies[i]; s.file != nil {
+func (s *fetched) release() {
+	if s.file != nil {
 		if s.unsum != nil {
 			s.unsum()
 		}
@@ -246,6 +261,9 @@ func (in *staged) Close(func(func())) {
 	close(in.orders)
 	in.fetching.Wait()
 	for i := in.needed; i < in.ordered; i++ {
-		in.release(i)
+		in.copies[i].release()
+	}
+	for _, s := range in.views {
+		s.release()
 	}
 }

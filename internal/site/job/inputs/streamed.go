@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
@@ -17,15 +18,18 @@ import (
 type streamed struct {
 	none
 	session *stream.Session
+	source  *viewing
+	views   map[int]*api.Input
 	reading *reads // nil unless a program may read
 }
 
 func openStreamed(cfg Config) (*streamed, error) {
-	session, err := cfg.Streams.Open(cfg.files, int(cfg.Binding.GetPiece().GetFirstInput())*cfg.Plan.Width(), cfg.Meter)
+	source := &viewing{Meter: cfg.Meter, cfg: &cfg}
+	session, err := cfg.Streams.Open(cfg.files, int(cfg.Binding.GetPiece().GetFirstInput())*cfg.Plan.Width(), source)
 	if err != nil {
 		return nil, err
 	}
-	session.Whole, session.Touched = cfg.Binding.GetProgram().GetWholeReads(), cfg.Touched
+	session.Whole, session.Touched = cfg.Binding.GetProgram().GetWholeReads(), source.touched
 	session.Prompt = cfg.Binding.GetProgram().StreamsUnasked()
 	if cfg.Binding.GetProgram().Streaming() == api.StreamAs_STREAM_AS_ROOT {
 		if err := session.ServeRoot(); err != nil {
@@ -33,7 +37,7 @@ func openStreamed(cfg Config) (*streamed, error) {
 			return nil, err
 		}
 	}
-	return &streamed{session: session}, nil
+	return &streamed{session: session, source: source, views: map[int]*api.Input{}}, nil
 }
 
 // reads is the streamed reads of one start of the program, or of all that a program that stays up does for an attempt.
@@ -71,6 +75,18 @@ func (r *reads) tell(told func(error)) {
 
 func (in *streamed) Await(_ context.Context, box *sandbox.Sandbox, _ int) error {
 	in.session.Events = box.Counts
+	return nil
+}
+
+func (in *streamed) Show(_ context.Context, i int, v *rootfile.View) error {
+	if v == nil {
+		in.session.Replace(i, nil)
+		return nil
+	}
+	if in.views[i] == nil {
+		in.views[i] = in.source.add(i, v)
+	}
+	in.session.Replace(i, in.views[i])
 	return nil
 }
 

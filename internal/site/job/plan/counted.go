@@ -64,12 +64,6 @@ func (s *Sizers) Use(b *api.Binding, f func(*entries.Sizer)) {
 	f(s.new[key])
 }
 
-// IsPart reports whether the steps from step up to end have some of the input's entries, and not all.
-func (c Counted) IsPart(step, end int) bool {
-	first, last := c.Between(step, end)
-	return first < last && last-first < c.Entries+c.LeftOut
-}
-
 // IsTrial reports whether the steps from step up to end are a small part of the input, and a sizer chose them.
 func (c Counted) IsTrial(step, end int) bool {
 	return c.Covers(step) && c.PerRun == 0 && end-step < c.Steps/10

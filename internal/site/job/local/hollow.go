@@ -1,0 +1,63 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/trace"
+)
+
+// Hollow returns a private input, to release, whose bytes are fill's up to filled and a hole from there up to size.
+// Only the former take room and have sums, so the pilot's checks never read the hole.
+func (s *Store) Hollow(ctx context.Context, filled, size int64, fill func(io.Writer) error) (*Item, error) {
+	it, _, err := s.get(ctx, wish{key: key{owner: new(int)}, shelf: &s.inputs, size: filled, fetch: func(_ context.Context, it *Item) (err error) {
+		if it.Stamp, err = Download(it.top, fill); err != nil {
+			return err
+		}
+		r, err := it.Stamp.Open()
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		it.Blocks, err = trace.SumBlocks(r)
+		it.Path, it.Stamp.Size = it.top, size
+		it.guard = &guard{files: []guarded{{path: it.Path, mode: Mode(false), size: size, sums: it.Stamp.Sums}}}
+		return errors.Join(err, os.Truncate(it.Path, size), os.Chtimes(it.Path, it.Stamp.Modified, it.Stamp.Modified))
+	}})
+	return it, err
+}
+
+// Cached returns the middle of the first row of a file's pages, from an offset on, that the kernel has in memory. It is 0 if there is none.
+// A page of a hole is there only if it has been read, or one beside it.
+func (s Stamp) Cached(from int64) (int64, error) {
+	f, err := os.Open(s.Path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	mapped, err := unix.Mmap(int(f.Fd()), from, int(s.Size-from), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return 0, &os.PathError{Op: "map", Path: s.Path, Err: err}
+	}
+	defer unix.Munmap(mapped) //nolint:errcheck // it is a whole mapping
+	page := os.Getpagesize()
+	cached := make([]byte, (len(mapped)+page-1)/page)
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(len(mapped)), uintptr(unsafe.Pointer(&cached[0]))); errno != 0 {
+		return 0, &os.PathError{Op: "mincore", Path: s.Path, Err: errno}
+	}
+	for first := range cached {
+		end := first
+		for end < len(cached) && cached[end]&1 != 0 {
+			end++
+		}
+		if end > first {
+			return from + int64((first+end)/2*page), nil
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,142 @@
+package job
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/job/saves"
+	"example.org/tess/internal/site/sandbox"
+)
+
+func sampleFile(m *machine, name string) *api.Input {
+	data, err := os.ReadFile("../../data/rootfile/testdata/skims/" + name + ".root")
+	must(m.t, err)
+	return m.input("mc/"+name+".root", string(data))
+}
+
+// inRanges has a job run two ranges of each file's 100 Events.
+func inRanges(b *api.Binding, inputs ...*api.Input) *api.Binding {
+	b.Inputs, b.Program.Entries, b.Program.EntriesPerStep = inputs, "Events", 50
+	return b
+}
+
+// readers sums x over each range that it is given, and reads an object if {first} is at least some number. It hides every error of that.
+const readers = `
+import os, sys
+reader, name, least = sys.argv[1:4]
+def step(path, first, last):
+    if reader == "ROOT":
+        import ROOT
+        file = ROOT.TFile.Open(path)
+        if file.GetKey("Events").GetClassName() == "TTree":
+            tree = file.Get("Events")
+            total = sum(tree.x for i in range(first, last) if tree.GetEntry(i))
+        else:
+            events = ROOT.RNTupleReader.Open("Events", path)
+            x = events.GetView["float"]("x")
+            total = sum(map(x, range(first, last)))
+            del x, events
+        listed, get = bool(file.FindKeyAny(name.split("/")[-1])), file.Get
+    else:
+        import uproot
+        file = uproot.open(path, **({"handler": uproot.MemmapSource} if reader == "mapped" else {}))
+        total = sum(file["Events"].arrays(["x"], entry_start=first, entry_stop=last).x)
+        listed, get = name in file, file.get
+    try:
+        got = first >= int(least) and get(name) is not None
+    except Exception:
+        got = False
+    print(int(total), listed, got, flush=True)
+while open(os.environ["TESS_ASK"], "w").write("\n"):
+    _, _, first, last, path = open(os.environ["TESS_STEP"]).readline().split()
+    step(path, int(first), int(last))
+`
+
+func TestOnlyTheFirstRangeReadsAFilesOtherObjects(t *testing.T) {
+	prefix := os.Getenv("HEP_PREFIX")
+	if prefix == "" {
+		t.Skip("set HEP_PREFIX to a conda environment with root and uproot")
+	}
+	t.Parallel()
+	const copies, http, root, file = api.StreamAs_STREAM_AS_UNSPECIFIED, api.StreamAs_STREAM_AS_HTTP, api.StreamAs_STREAM_AS_ROOT, api.StreamAs_STREAM_AS_FILE
+	for name, c := range map[string]struct {
+		reader, file, object string
+		as                   api.StreamAs
+		untraced             bool
+	}{
+		"ROOT, copies":     {"ROOT", "source-tree", "Runs", copies, false},
+		"ROOT, HTTP":       {"ROOT", "folders", "meta/deep/cutflow", http, false},
+		"ROOT, root":       {"ROOT", "source-rntuple", "Runs", root, false},
+		"ROOT, file":       {"ROOT", "folders", "sumw", file, false},
+		"uproot, copies":   {"uproot", "folders", "meta/deep/cutflow", copies, false},
+		"uproot, untraced": {"uproot", "source-tree", "Runs", copies, true},
+		"uproot, HTTP":     {"uproot", "source-rntuple", "Runs", http, false},
+		"mapped, copies":   {"mapped", "folders", "sumw", copies, false},
+		"mapped, file":     {"mapped", "source-tree", "Runs", file, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, noStallCounts, func(box *sandbox.Config, _ *Config) { box.Mounts, box.NoTracing = []string{prefix}, c.untraced })
+			job := func(object, least string, alsoRead ...string) outcome {
+				b := inRanges(shell(""), sampleFile(m, c.file))
+				b.Program.Command = []string{prefix + "/bin/python", "read.py", c.reader, object, least, "{input}", "{first}", "{last}"}
+				b.Bundle, b.Program.Env = m.bundle(map[string]string{"read.py": readers}), map[string]string{"PATH": prefix + "/bin:/usr/bin:/bin"}
+				b.Program.StayUp, b.Program.DiscardFiles, b.Program.AlsoRead = true, true, alsoRead
+				b.Program.SetStreaming(c.as)
+				b.MaySkip, b.Tries = 4, lastTry // no range may be left out for it
+				return m.run(b)
+			}
+			job(c.object, "100").gives(map[string]string{"stdout": "1225 True False\n3725 True False\n"})
+			job(c.object, "0", "nothing", strings.Split(c.object, "/")[0][:3]+"*").gives(map[string]string{"stdout": "1225 True True\n3725 True True\n"})
+			job(c.object, "0").ends(failed, "entries 50 to 100: the program read "+c.object+", or all of the file")
+		})
+	}
+}
+
+func TestALaterRangeThatCopiesItsWholeFileFails(t *testing.T) {
+	for name, box := range map[string]func(*sandbox.Config){
+		"on disk":   func(*sandbox.Config) {},
+		"in memory": func(box *sandbox.Config) { box.Dir = "" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, func(c *sandbox.Config, cfg *Config) {
+				if box(c); c.Dir == "" { // where a hole that is read leaves no page behind, so that only the tracer can tell
+					dir, err := os.MkdirTemp("/dev/shm", "tess-test-") //nolint:usetesting // it must be there
+					must(t, err)
+					t.Cleanup(func() { _ = sandbox.RemoveAll(dir) })
+					must(t, os.Chmod(dir, 0o755))
+					c.Dir, cfg.Dir = dir+"/boxes", dir+"/jobs"
+				}
+			})
+			job := func(script string) outcome {
+				return m.run(inRanges(shell(script, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"), sampleFile(m, "source-rntuple")))
+			}
+			job(`if [ $2 = 0 ]; then cat $1; else head -c 9000000 $1; fi >/dev/null; echo $2`).gives(map[string]string{"stdout": "0\n50\n0\n50\n"})
+			job(`cksum $1 >/dev/null; true`).ends(failed, "the program read Runs, or all of the file")
+		})
+	}
+}
+
+func TestAFriendsOtherObjectsAreHiddenToo(t *testing.T) {
+	m := newMachine(t)
+	b := inRanges(shell(`cksum $1 >/dev/null`, "{nn}", "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"))
+	b.Friends = []*api.NamedInputs{{Name: "nn", Inputs: []*api.Input{sampleFile(m, "friend-with-sum-tree")}}}
+	m.run(b).ends(failed, "only their names pair them")
+	b.Friends[0].Listed = true
+	m.run(b).ends(failed, "the program read its friend nn's Runs")
+	b = proto.CloneOf(b)
+	b.Program.AlsoRead = []string{"Runs"}
+	m.run(b).gives(nil)
+}
+
+func TestACopyThatAnOlderPilotHasNotedFailsTheJob(t *testing.T) {
+	run := saves.Finished{End: 2 * api.EntrySteps, Copied: &saves.Copied{Input: "mc/b", Trees: []string{"Runs"}}}
+	for before, sound := range map[int]bool{api.EntrySteps: true, api.EntrySteps + 1: false} {
+		if err := repeatedTree([]saves.Finished{{End: before}}, run); (err == nil) != sound {
+			t.Errorf("from step %d: %v", before, err)
+		}
+	}
+}
