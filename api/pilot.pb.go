@@ -2625,6 +2625,7 @@ type NamedInputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Inputs        []*Input               `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Listed        bool                   `protobuf:"varint,660,opt,name=listed,proto3" json:"listed,omitempty"` // they are friends that the user has paired in a list
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2671,6 +2672,13 @@ func (x *NamedInputs) GetInputs() []*Input {
 		return x.Inputs
 	}
 	return nil
+}
+
+func (x *NamedInputs) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
 }
 
 // Race tells an attempt to load its job's save and to file its own apart, as the job's fork, so that it cannot displace those of the attempt that it races.
@@ -3947,10 +3955,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05Seeds\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x1a\n" +
-	"\buser_key\x18\xa2\a \x01(\x06R\auserKey\"I\n" +
+	"\buser_key\x18\xa2\a \x01(\x06R\auserKey\"b\n" +
 	"\vNamedInputs\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x06inputs\x18\x02 \x03(\v2\x0e.tess.v1.InputR\x06inputs\"q\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x0e.tess.v1.InputR\x06inputs\x12\x17\n" +
+	"\x06listed\x18\x94\x05 \x01(\bR\x06listed\"q\n" +
 	"\x04Race\x12\x1b\n" +
 	"\tfrom_step\x18\x01 \x01(\rR\bfromStep\x12(\n" +
 	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\"\n" +
