@@ -49,6 +49,7 @@ type store struct {
 	declaredLost bool   // and it is still on the roster
 
 	trouble  error  // why it is not claimed
+	lookedAt uint64 // how far the log was committed when it last answered
 	approved bool   // it has had nothing against this leader
 	fenced   bool   // it has been claimed at some time
 	resumes  bool   // the leader's log has what it lacks
@@ -121,12 +122,13 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 	case s.Leader.Compare(o.self) > 0, s.Leader.Compare(o.self) == 0 && s.Leader.Run != o.self.Run:
 		return errOtherLeader
 	}
-	o.store(name).approved, o.store(name).hasLog = true, s.Base != nil
+	judged := o.store(name)
+	judged.approved, judged.hasLog, judged.lookedAt = true, s.Base != nil, committed
 	if s.Committed.CompareGroup(o.self) == 0 && core.Era(s.Committed.GetTerm()) == core.Era(o.self.Term) { // which only a leader in office sends
 		o.unproven = false
 	}
 	if s.Damaged {
-		o.store(name).owed = committed
+		judged.owed = committed
 	}
 	return nil
 }

@@ -86,3 +86,15 @@ func TestTheFirstLeaderOfAnEraSendsNothingUntilItHasClaimedAllStoresButOne(t *te
 		}
 	}
 }
+
+func TestAStoreThatIsCatchingUpFailsTheCheck(t *testing.T) {
+	o := enrolled(false, storesAt("a", "b", "c")...)
+	o.hear(9, new(api.TailStanding), "0", "1", "2")
+	check(o.judge("2", new(api.TailStanding), 20, 0))
+	for held, want := range map[uint64]bool{19: true, 20: false} {
+		o.acked("2", &api.TailAck{Held: held})
+		if _, behind := (&Service{office: o}).Problems(); (behind != "") != want {
+			t.Errorf("with %d entries of 20 it says %q", held, behind)
+		}
+	}
+}

@@ -221,7 +221,7 @@ func (s *Service) Problems() (problems []string, behind string) {
 	if o.cramped() {
 		problems = append(problems, crampedText)
 	}
-	if o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0 || o.count(func(s *store) bool { return s.chosen }) < min(keepers, len(o.stores)) {
+	if o.count(func(s *store) bool { return s.chosen && s.held < max(1, s.lookedAt) }) > 0 || o.count(func(s *store) bool { return s.chosen }) < min(keepers, len(o.stores)) {
 		behind = "not all the stores that should keep the matchmakers' log have it so far"
 	}
 	if !o.keeping() {

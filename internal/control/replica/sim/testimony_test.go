@@ -113,6 +113,12 @@ func TestAMemberThatAloneHasUnconfirmedEntriesCopiesTheOthersState(t *testing.T)
 				leader.life.call(request{kind: submit, key: len(w.tasks) - 1}, func() {})
 				w.runFor(200 * time.Millisecond)
 			}
+			if away := w.members[(leader.number+4)%5]; w.chance(0.5) { // the others must not learn of this change either
+				leader.life.do(func() { leader.life.core.Remove(away.name, must) })
+				w.runFor(time.Second)
+				leader.life.call(request{kind: submit}, func() {})
+				w.runFor(time.Second)
+			}
 		})
 		w.wantNoLeader("without the stores' word")
 		w.stores.down = false
