@@ -3,7 +3,6 @@ package logtail
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -14,8 +13,6 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/liveness"
 )
-
-var errGoneOn = errors.New("its copy of the log does not cover that entry")
 
 // download calls use with a store's log as it arrives.
 func download(ctx context.Context, store api.TailClient, key sealer, use func(*fetched) error) error {
