@@ -67,11 +67,12 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.StringArrayVar(&o.Tags, "tag", nil, "a `tag` that jobs can ask for with --require; may repeat")
 	f.StringArrayVar(&o.Mounts, "mount", nil, "a `path` to show to jobs, whole and read-only; may repeat")
 	f.StringArrayVar(&o.Hide, "hide", nil, "a `path` that no --mount may show; a folder that holds --dir is covered instead; may repeat")
+	f.BoolVar(&o.NeverMounted, "never-mounted", false, "allow a --dir or a token on a shared file system, since no pilot of this account, on any machine, mounts them")
 	f.StringArrayVar(&o.CVMFS, "cvmfs", nil, "a `repository` under /cvmfs to offer, or REPOSITORY=FOLDER if it is mounted elsewhere; may repeat")
 	f.BoolVar(&o.Reclaimable, "reclaimable", true, "the machine may be taken back at any time; say false for one that stays, to attract jobs that cannot save")
 	f.BoolVar(&o.AnyUser, "any-user", false, "run even if the machine forbids the namespaces that keep jobs apart; any job can then read the site's token, and other users' jobs")
 	f.StringVar(&o.FallbackUser, "fallback-user", "", "if the machine cannot isolate jobs, serve only this `user`, whose jobs can then read the site's token")
-	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs, as if the machine forbade it")
+	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs; one can then read all that the pilot can, and get round to a cloud's metadata service")
 	f.BoolVar(&o.NoFuse, "no-fuse", false, "do not use FUSE, as if the machine had none; the inputs of --stream=file are then copied whole")
 	f.BoolVar(&o.NoTracing, "no-tracing", false, "do not trace jobs; a stray signal or a brief fault of the disk may then go unseen")
 	f.StringArrayVar(&o.bar, "bar", nil, "an IP `address`, with or without a port, that jobs must not connect to; may repeat")
@@ -159,7 +160,7 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 		cfg.Invitation.Matchmakers = append(cfg.Invitation.Matchmakers, strings.Fields(os.Getenv("TESS_FACTORY_MATCHMAKERS"))...)
 	}
 	if path, ok := strings.CutPrefix(o.join, "@"); ok {
-		cfg.Hide = append(cfg.Hide, path)
+		cfg.Hide, cfg.TokenFile = append(cfg.Hide, path), path
 	}
 	cfg.Elsewhere = filepath.SplitList(os.Getenv("TESS_FACTORY_PATHS"))
 	cfg.Crew = os.Getenv("TESS_CREW")

@@ -82,7 +82,7 @@ func isolation(grid string, mounts []string) (why, unguarded string, err error) 
 	if refusal := host.Isolation(); refusal != nil {
 		why = refusal.Error()
 	}
-	if refusal := cmp.Or(host.Tracing(), host.Fencing()); refusal != nil {
+	if refusal := cmp.Or(host.Tracing(), host.Fencing(), host.Isolation()); refusal != nil {
 		unguarded = refusal.Error()
 	}
 	return why, unguarded, nil

@@ -18,6 +18,7 @@ import (
 
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/node"
 )
 
 // The commits whose stored state every later build must open. The servers of the last may also run beside this build's.
@@ -223,6 +224,10 @@ func testUpgrade(t *testing.T, commit string) {
 			l.complete()
 			refuses(t, stranger, "belongs to", "dataset", "upload", "notes", "notes") // which a new leader follows with a new command
 		}
+		g.Eventually("tokens that only a shared key has signed are refused", func() bool {
+			return node.SavedDirectory(g.Process("store-0").Dir).GetProofsOnly()
+		})
+		l.complete()
 		stop()
 		stopReading()
 		l.audit(l.tasks...)

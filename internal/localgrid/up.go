@@ -105,6 +105,9 @@ func (s Shape) Spec(dir string) Spec {
 	if s.Unguarded {
 		shared = append(shared, "--allow-unguarded")
 	}
+	if !dirlock.Local(dir) { // its pilots are all on this machine, and all hide that folder
+		shared = append(shared, "--never-mounted")
+	}
 	for _, path := range s.Mounts {
 		shared = append(shared, "--mount", path)
 	}

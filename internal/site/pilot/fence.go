@@ -29,14 +29,15 @@ func (cfg *Config) barred() (fence.Barred, error) {
 
 // A pilot that cannot guard its jobs takes none, unless its site has said that it may.
 
-// unfenced says why the pilot must not work here, if it cannot keep jobs from what it should. Where
-// something is known to be at stake, that takes isolation too, or a job could have another process connect for it.
+// unfenced says why the pilot must not work here, if it cannot keep jobs from what it should.
+// That takes isolation too, or a job could have another process connect for it.
 func (p *Pilot) unfenced() error {
 	switch why := cmp.Or(p.boxes.Fencing(), p.boxes.Isolation()); {
 	case why != nil && len(p.cfg.Barred) > 0:
 		return fmt.Errorf("jobs cannot be kept from what --bar names: %w", why)
 	case p.cfg.Unbarred:
-	case why != nil && p.cfg.Cloud != nil, p.boxes.Fencing() != nil && !p.cfg.Unguarded:
+	case p.cfg.Cloud == nil && (p.cfg.Unguarded || p.cfg.NoNamespaces && p.boxes.Fencing() == nil):
+	case why != nil:
 		return fmt.Errorf("jobs cannot be kept from a cloud's metadata service (%w); give --lend-metadata if the machine is not on a cloud, or has no credentials there", why)
 	}
 	return nil

@@ -53,7 +53,11 @@ type Config struct {
 	AnyUser bool
 	// FallbackUser, if set, is the one user who is served in that case. It must be one who may read the site's token.
 	FallbackUser string
-	// NoNamespaces behaves as if the machine forbade namespaces.
+	// TokenFile is where the invitation was read, if in a file.
+	TokenFile string
+	// NeverMounted is the site's word that no pilot of this account, on any machine, shows Dir or TokenFile to jobs.
+	NeverMounted bool
+	// NoNamespaces does without isolation, and so without a fence that holds a job which means to get round it.
 	NoNamespaces bool
 	// NoTracing behaves as if it forbade ptrace.
 	NoTracing bool
@@ -140,7 +144,10 @@ func (p *Pilot) LeaveBy(t time.Time, why string) {
 // the pilot's account can, wherever the token came from, so that token must reach no further than the job's own user.
 func (p *Pilot) exposure() error {
 	why := p.boxes.Isolation()
-	if claims, _ := auth.Peek(p.cfg.Invitation.GetToken()); why == nil || p.cfg.AnyUser || p.cfg.FallbackUser != "" || claims.GetOnlyUser() != "" {
+	if why == nil {
+		return p.sharedSecret()
+	}
+	if claims, _ := auth.Peek(p.cfg.Invitation.GetToken()); p.cfg.AnyUser || p.cfg.FallbackUser != "" || claims.GetOnlyUser() != "" {
 		return nil
 	}
 	return fmt.Errorf("jobs cannot be isolated here (%w), so one could read the site's token and take other users' jobs with it; "+

@@ -55,7 +55,7 @@ func TestPilotsThatShareAFolderKeepTheirJobsApart(t *testing.T) {
 // The other pilot has removed the mark and, so far, one file of a running job.
 func TestAPilotThatWasTakenForDeadReportsNoSuccess(t *testing.T) {
 	dir := t.TempDir()
-	s := newScript(t, 60, pilot.Config{AnyUser: true, Dir: dirlocktest.AsShared(t, dir)})
+	s := newScript(t, 60, pilot.Config{AnyUser: true, NeverMounted: true, Dir: dirlocktest.AsShared(t, dir)})
 	s.startStores(s.next())
 	s.next().bind(s.binding(0, "ada", "echo 1 >sum; while [ -e sum ]; do sleep 0.05; done; cat sum | wc -l"))
 	var sums []string
@@ -82,7 +82,7 @@ func TestAPilotThatWasTakenForDeadStoresNoSave(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	view, g := dirlocktest.AsShared(t, dir), startGrid(t, 0)
-	taken := startPilot(t, g, "taken", "--dir", view, "--slots", "1")
+	taken := startPilot(t, g, "taken", "--dir", view, "--never-mounted", "--slots", "1")
 	task := g.Run("submit", "--checkpoint", "state", "--", "sh", "-c",
 		`[ ! -e state ] || exec cat state; [ $TESS_ATTEMPT = 1 ] || exec echo whole; echo 1 >sum; while [ -e sum ]; do sleep 0.05; done; echo short >state; exit 85`)
 	var sums []string

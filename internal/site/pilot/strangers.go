@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Pilots that are on other machines, in containers, or dead cannot be asked where their folders are, so the mounts are searched for them.
+// Pilots in other containers cannot be asked where their folders are, and leave no record here, so the mounts are searched for them.
 // A mount may be vast, or hold another that hangs, so the search takes the nearest folders first, and ends early.
 
 func (p *Pilot) checkStrangers() error {

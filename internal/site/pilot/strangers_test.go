@@ -2,21 +2,12 @@ package pilot
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 )
 
 func TestAMountThatHoldsAnUnseenPilotsFolderIsRefused(t *testing.T) {
-	if os.Getenv("PILOT_UNSHARED") == "" { // so that its jobs have its account, even if that is root
-		if err := exec.CommandContext(t.Context(), "unshare", "-Urm", "true").Run(); err != nil {
-			t.Skip(err)
-		}
-		again := exec.CommandContext(t.Context(), "unshare", "-Urm", os.Args[0], "-test.run=^"+t.Name()+"$")
-		again.Env = append(os.Environ(), "PILOT_UNSHARED=1")
-		if out, err := again.CombinedOutput(); err != nil {
-			t.Errorf("%v\n%s", err, out)
-		}
+	if !unshared(t, "true") { // so that its jobs have its account, even if that is root
 		return
 	}
 	scratch := t.TempDir()

@@ -1,14 +1,11 @@
 package sandbox
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
 	"example.org/tess/internal/platform/bugtest"
-	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/trace"
 )
 
@@ -29,21 +26,6 @@ func TestASwappedLinkThatNoProgramHasFollowed(t *testing.T) {
 	bugtest.Shows(t, c.Outdated(0) != nil, "2201: the sandbox is outdated", nil)
 }
 
-func TestAMountThatHoldsTheFolderOfAPilotThatHasEnded(t *testing.T) {
-	if !inOwnNamespaces(t) {
-		return
-	}
-	scratch, own := open(t), t.TempDir()
-	first, err := New(Config{Dir: scratch + "/a/cells", Private: scratch + "/a"})
-	must(t, err)
-	first.Close()
-	second, err := New(Config{Dir: own + "/cells", Private: own, Mounts: []string{scratch}})
-	if err == nil {
-		second.Close()
-	}
-	bugtest.Shows(t, err == nil, "612: jobs are shown that folder", err)
-}
-
 func TestThePeerOfALocalSocketBehindTheFence(t *testing.T) {
 	barred, _ := mock(t, "127.0.0.1")
 	out := saidByPython(t, fenced(t, barred), `
@@ -51,16 +33,6 @@ import os, socket, struct
 server, caller = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX); server.bind("s"); server.listen(); caller.connect("s")
 print(struct.unpack("3i", server.accept()[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0] == os.getpid())`)
 	bugtest.Shows(t, out == "False", "2290: it sees another process as its caller", out)
-}
-
-func TestAJobThatIsNotIsolatedHasAnotherProcessConnect(t *testing.T) {
-	need(t, "bash")
-	barred, calls := mock(t, "127.0.0.1")
-	profile := t.TempDir() + "/.profile"
-	c := acquire(t, newHost(t, Config{NoNamespaces: true, Barred: fence.Barred{barred}}), "ada")
-	shell(t, c, fmt.Sprintf("echo 'cat </dev/tcp/127.0.0.1/%d' >%s", barred.Port(), profile))
-	must(t, exec.CommandContext(t.Context(), "bash", profile).Run()) // as the account's next login would
-	bugtest.Shows(t, calls.Load() > 0, "609: what is barred is reached", calls.Load())
 }
 
 func TestALocalSocketOfAJobThatIsNotIsolatedUnderALongDir(t *testing.T) {

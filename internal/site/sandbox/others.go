@@ -29,11 +29,13 @@ func (h *Host) meetOthers() (err error) {
 		return nil
 	}
 	var own layout
-	for _, path := range slices.Concat([]string{h.secrets.private}, h.secrets.covered, h.secrets.hidden) {
+	for _, path := range slices.Concat([]string{h.secrets.private}, h.secrets.hidden) {
 		if at, err := resolve(path); err == nil {
 			own.Secrets = append(own.Secrets, at)
 		}
 	}
+	lasting := slices.Clone(own.Secrets) // a covered folder holds nothing else that is secret
+	own.Secrets = append(own.Secrets, h.secrets.covered...)
 	if h.isolation == nil {
 		if own.Plan, err = h.secrets.hide(slices.Clone(h.mounts)); err != nil {
 			return err
@@ -55,7 +57,7 @@ func (h *Host) meetOthers() (err error) {
 			}
 		}
 	}
-	return nil
+	return meetFormer(own.Plan, lasting)
 }
 
 func (h *Host) publish(own layout) error {
@@ -89,9 +91,12 @@ func layouts(yield func(pid int, l layout) bool) {
 	}
 }
 
+// LendsAccount reports whether programs are isolated, and have this account's rights in what they are shown.
+func (h *Host) LendsAccount() bool { return !h.who.Demote && h.isolation == nil }
+
 // Exposes returns the mount through which programs could read one of this account's private folders, if they are isolated and could.
 func (h *Host) Exposes(path string) string {
-	if h.who.Demote || h.isolation != nil {
+	if !h.LendsAccount() {
 		return ""
 	}
 	plan, _ := h.secrets.hide(slices.Clone(h.mounts)) // or no sandbox can be built
