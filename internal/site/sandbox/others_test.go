@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 )
@@ -16,6 +17,13 @@ func TestOfTwoPilotsWhoseMountsDisagreeTheLaterIsRefused(t *testing.T) {
 	put(t, scratch+"/sw/tool", "tool")
 	pilot := func(dir string, mounts []string, hide ...string) Config {
 		return Config{Dir: dir + "/cells", Private: dir, Mounts: mounts, Hide: hide}
+	}
+	tidy := func() { // or what a pilot leaves would count
+		for _, name := range []string{"/a", "/b", "/tess", "/token"} {
+			must(t, os.RemoveAll(scratch+name))
+		}
+		must(t, meetFormer(nil, nil))
+		put(t, scratch+"/token", "secret")
 	}
 	whole, shared := []string{scratch}, scratch+"/tess"
 	plain := pilot(scratch+"/a", nil)
@@ -43,9 +51,11 @@ func TestOfTwoPilotsWhoseMountsDisagreeTheLaterIsRefused(t *testing.T) {
 				t.Errorf("%s: %v", name, err)
 			}
 			first.Close()
+			tidy()
 			second, err = New(order[1])
 			must(t, err)
 			second.Close()
+			tidy()
 		}
 	}
 }
