@@ -224,12 +224,16 @@ func testUpgrade(t *testing.T, commit string) {
 			l.complete()
 			refuses(t, stranger, "belongs to", "dataset", "upload", "notes", "notes") // which a new leader follows with a new command
 		}
+		stop()
+		stopReading()
+		stop = l.load()
+		g.Write(g.Work, "brief.yaml", regexp.MustCompile(`lease: .*`).ReplaceAll([]byte(g.Run("admin", "layout")), []byte("lease: 2s"))) // the grid waits ten
+		g.Run("admin", "apply", "brief.yaml")
 		g.Eventually("tokens that only a shared key has signed are refused", func() bool {
 			return node.SavedDirectory(g.Process("store-0").Dir).GetProofsOnly()
 		})
 		l.complete()
 		stop()
-		stopReading()
 		l.audit(l.tasks...)
 		g.checkRecords(t, g.Grid)
 		for _, p := range g.Processes() {

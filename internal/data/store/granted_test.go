@@ -11,6 +11,7 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -79,4 +80,12 @@ func TestACacheReadsOnlyTheOutputsThatItIsGranted(t *testing.T) {
 			t.Errorf("with %s: got %v, want a refusal that fails no job", name, err)
 		}
 	}
+}
+
+func TestAStoreCannotUseACapabilityThatItIsShown(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, patient(Config{}), "c0", "c1", "r1-a")
+	shown, rogue := g.Keyring().Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: "task/1/"}), g.stores[2]
+	_, err := storeclient.New(connectionsOf(t, rogue.Node), rogue.Directory).Manifest(t.Context(), shown, g.putMany(1, 1)[0])
+	bugtest.Shows(t, err == nil, "3409: a store that a reader has asked for one of a task's outputs can read the others", err)
 }

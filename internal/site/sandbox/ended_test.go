@@ -4,6 +4,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestAMountThatHoldsWhatAnEndedPilotHasLeftIsRefused(t *testing.T) {
@@ -35,4 +39,21 @@ func TestAMountThatHoldsWhatAnEndedPilotHasLeftIsRefused(t *testing.T) {
 	must(t, os.RemoveAll(scratch+"/a"))
 	must(t, os.Remove(scratch+"/token"))
 	must(t, later())
+}
+
+func TestAJobCannotReadTheTokenOfAPilotInAnotherContainer(t *testing.T) {
+	const bug = "612: it reads the token through a mount"
+	if !inOwnNamespaces(t) {
+		bugtest.Shows(t, !t.Failed(), bug, "the failure above")
+	}
+	scratch := open(t)
+	put(t, scratch+"/token", "secret")
+	other, err := New(Config{Dir: scratch + "/a/cells", Private: scratch + "/a", Hide: []string{scratch + "/token"}})
+	must(t, err)
+	other.Close()
+	must(t, unix.Mount("tmpfs", recordsIn, "tmpfs", 0, "")) // each container has its own
+	dir := t.TempDir()
+	later := newHost(t, Config{Dir: dir + "/cells", Private: dir, Mounts: []string{scratch}})
+	got := shell(t, acquire(t, later, "ada"), "cat "+scratch+"/token")
+	bugtest.Shows(t, got == "secret", bug, got)
 }
