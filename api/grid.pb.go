@@ -243,6 +243,7 @@ type Directory struct {
 	RetiredSiteTokens  []string               `protobuf:"bytes,381,rep,name=retired_site_tokens,json=retiredSiteTokens,proto3" json:"retired_site_tokens,omitempty"`  // the ids of those whose key has been retired, sorted: a session of release 0.7 does not name that key
 	FormerDestinations []*Destination         `protobuf:"bytes,390,rep,name=former_destinations,json=formerDestinations,proto3" json:"former_destinations,omitempty"` // each as it was before its url changed, newest first
 	ProofsOnly         bool                   `protobuf:"varint,670,opt,name=proofs_only,json=proofsOnly,proto3" json:"proofs_only,omitempty"`                        // a token under a shared key needs a Proof. It is never unset.
+	BackupGate         []byte                 `protobuf:"bytes,671,opt,name=backup_gate,json=backupGate,proto3" json:"backup_gate,omitempty"`                         // if set, the public key with which a pass for the log's tail must be signed too
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -366,6 +367,13 @@ func (x *Directory) GetProofsOnly() bool {
 		return x.ProofsOnly
 	}
 	return false
+}
+
+func (x *Directory) GetBackupGate() []byte {
+	if x != nil {
+		return x.BackupGate
+	}
+	return nil
 }
 
 type Node struct {
@@ -3267,8 +3275,9 @@ func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
 
 type RotateKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Retire        bool                   `protobuf:"varint,1,opt,name=retire,proto3" json:"retire,omitempty"` // drop the older keys instead of adding a new one
-	Force         bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`   // with retire: even if jobs that need them are running
+	Retire        bool                   `protobuf:"varint,1,opt,name=retire,proto3" json:"retire,omitempty"`   // drop the older keys instead of adding a new one
+	Force         bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`     // with retire: even if jobs that need them are running
+	Backups       bool                   `protobuf:"varint,3,opt,name=backups,proto3" json:"backups,omitempty"` // with retire: the stores also refuse the backups that lack the newest key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3317,8 +3326,16 @@ func (x *RotateKeyRequest) GetForce() bool {
 	return false
 }
 
+func (x *RotateKeyRequest) GetBackups() bool {
+	if x != nil {
+		return x.Backups
+	}
+	return false
+}
+
 type RotateKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShutOut       bool                   `protobuf:"varint,2,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"` // the request's backups, which release 0.8 ignores
 	KeyIds        []uint32               `protobuf:"varint,1,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3352,6 +3369,13 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
 	return file_api_grid_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *RotateKeyResponse) GetShutOut() bool {
+	if x != nil {
+		return x.ShutOut
+	}
+	return false
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -3431,7 +3455,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12NoteBackupResponse\"\x13\n" +
 	"\x11GetPathKeyRequest\"!\n" +
 	"\aPathKey\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xe9\x03\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\"\x8b\x04\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -3447,7 +3471,9 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x13retired_site_tokens\x18\xfd\x02 \x03(\tR\x11retiredSiteTokens\x12F\n" +
 	"\x13former_destinations\x18\x86\x03 \x03(\v2\x14.tess.v1.DestinationR\x12formerDestinations\x12 \n" +
 	"\vproofs_only\x18\x9e\x05 \x01(\bR\n" +
-	"proofsOnly\"\xec\x01\n" +
+	"proofsOnly\x12 \n" +
+	"\vbackup_gate\x18\x9f\x05 \x01(\fR\n" +
+	"backupGate\"\xec\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -3697,11 +3723,13 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x03\"\x16\n" +
-	"\x14SetNodeStateResponse\"@\n" +
+	"\x14SetNodeStateResponse\"Z\n" +
 	"\x10RotateKeyRequest\x12\x16\n" +
 	"\x06retire\x18\x01 \x01(\bR\x06retire\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\",\n" +
-	"\x11RotateKeyResponse\x12\x17\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x18\n" +
+	"\abackups\x18\x03 \x01(\bR\abackups\"G\n" +
+	"\x11RotateKeyResponse\x12\x19\n" +
+	"\bshut_out\x18\x02 \x01(\bR\ashutOut\x12\x17\n" +
 	"\akey_ids\x18\x01 \x03(\rR\x06keyIds\"S\n" +
 	"\n" +
 	"Withdrawal\x12\x14\n" +

@@ -179,7 +179,7 @@ func newBanCommands() []*cobra.Command {
 
 func newKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "key", Short: "Change the key that signs tokens, with an overlap"}
-	var force bool
+	var force, backups bool
 	add := func(use, short string, retire bool, next string) *cobra.Command {
 		step := adminCommand(use, short, 0, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 			if retire {
@@ -187,8 +187,10 @@ func newKeyCommand() *cobra.Command {
 					return err
 				}
 			}
-			resp, err := c.Admin.RotateKey(cmd.Context(), &api.RotateKeyRequest{Retire: retire, Force: force})
-			if err == nil {
+			resp, err := c.Admin.RotateKey(cmd.Context(), &api.RotateKeyRequest{Retire: retire, Force: force, Backups: backups})
+			if err == nil && backups && !resp.GetShutOut() {
+				return errors.New("the older keys are retired, but no backup is shut out, since the leader is of release 0.8: upgrade the grid and ask again")
+			} else if err == nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Keys in use, newest first: %v. %s\n", resp.KeyIds, next)
 			}
 			return err
@@ -198,8 +200,9 @@ func newKeyCommand() *cobra.Command {
 	}
 	add("rotate", "Sign with a new key, and have every server renew its certificate; older tokens stay good", false,
 		"Issue new tokens to admins, users and sites, restart pilots and factories with them, let running jobs end, then run `tess admin key retire`.")
-	add("retire", "Refuse everything that was signed with an older key", true, "").
-		Flags().BoolVar(&force, "force", false, "do not wait for the jobs that need an older key, as when it was stolen")
+	flags := add("retire", "Refuse everything that was signed with an older key", true, "").Flags()
+	flags.BoolVar(&backups, "backups", false, "also shut out the backups from before the rotation, as when one was stolen; take a new one first")
+	flags.BoolVar(&force, "force", false, "do not wait for the jobs that need an older key, as when it was stolen")
 	return cmd
 }
 

@@ -190,6 +190,11 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 			next.rotate(requestID(ctx), s.log.Now())
 			return nil
 		}
+		if req.Backups {
+			if err := next.shutOutBackups(); err != nil {
+				return err
+			}
+		}
 		for _, n := range s.Nodes() {
 			if n.Status.GetKeyId() != next.Directory.KeyIds[0] {
 				return fmt.Errorf("%s has not taken the new key; start it, mend its disk or remove it first", n.Node.Name)
@@ -206,5 +211,5 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 		}
 		return nil
 	})
-	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds()}, err
+	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds(), ShutOut: req.Retire && req.Backups}, err
 }

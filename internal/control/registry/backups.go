@@ -2,15 +2,47 @@ package registry
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
 )
 
 // NoteBackup implements api.AdminHandler.
 func (s *Service) NoteBackup(ctx context.Context, _ *api.NoteBackupRequest) (_ *api.NoteBackupResponse, err error) {
 	_, err = s.change(ctx, func(next *State) error {
 		next.BackedUpMs = s.log.Now().UnixMilli()
+		if next.Directory.GetProofsOnly() {
+			next.BackedUpKey = next.Directory.KeyIds[0]
+		}
 		return nil
 	})
 	return new(api.NoteBackupResponse), err
+}
+
+// Pass is what this state's holder shows the stores, to read their copy of the log.
+func (s *State) Pass() (string, error) {
+	var masters [][]byte
+	if s.Directory.GetProofsOnly() { // a store of release 0.8 takes only the plain pass
+		masters = slices.Collect(maps.Values(s.Masters))
+	}
+	if s.GateMaster != nil {
+		masters = append(masters, s.GateMaster)
+	}
+	return auth.CA{Key: s.CaKey}.Pass(masters...)
+}
+
+// shutOutBackups has the stores refuse every backup that lacks the newest key. There must be one that has it.
+func (s *State) shutOutBackups() error {
+	newest := s.Directory.KeyIds[0]
+	switch {
+	case !s.Directory.GetProofsOnly():
+		return errors.New("backups can be shut out only once every server is upgraded, and the jobs from before that have ended")
+	case s.BackedUpKey != newest:
+		return errors.New("no backup would be left that can be restored: take one with `tess admin backup`, now that the key is rotated")
+	}
+	s.GateMaster, s.Directory.BackupGate = s.Masters[newest], auth.Gate(s.Masters[newest])
+	return nil
 }

@@ -41,6 +41,7 @@ func NewKey() (private, public []byte, err error) {
 type CA struct {
 	Certificate []byte // DER
 	Key         []byte // PKCS #8
+	Gate        []byte // Directory.backup_gate
 }
 
 // NewCA makes an authority.

@@ -144,4 +144,6 @@ func (n *Node) Invited() *api.Mark {
 }
 
 // Authority returns the grid's, without its key.
-func (n *Node) Authority() auth.CA { return auth.CA{Certificate: n.invitation.Ca} }
+func (n *Node) Authority() auth.CA {
+	return auth.CA{Certificate: n.invitation.Ca, Gate: n.Directory().GetBackupGate()}
+}
