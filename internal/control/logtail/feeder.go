@@ -53,11 +53,15 @@ type sentState struct {
 	err  error
 }
 
-func newFeeder(s *Service, o *office, store *api.Node, pass string, key sealer) *feeder {
+func newFeeder(s *Service, o *office, store *api.Node, key sealer) *feeder {
 	token := func() string { return s.Node.Token(auth.Store) }
+	pass := func() string {
+		text, _ := s.Registry.State().Authority().Pass() // Lead has made one
+		return text
+	}
 	return &feeder{
 		wanted: make(chan struct{}, 1), sent: make(chan sentState, 1),
-		Service: s, office: o, name: store.Name, sealer: key, looks: tailClient(s.entries, store.Address, func() string { return pass }),
+		Service: s, office: o, name: store.Name, sealer: key, looks: tailClient(s.entries, store.Address, pass),
 		appends: tailClient(s.entries, store.Address, token), rebases: tailClient(s.states, store.Address, token),
 	}
 }

@@ -56,7 +56,7 @@ func TestAStatesTransferOutlivesTheCallThatBeganIt(t *testing.T) {
 	t.Cleanup(server.Close)
 	client, log, o := api.NewTailClient(server.Client(), server.URL), replicatest.Start(t, map[byte]replica.Machine{}), following("a")
 	o.self.Term = log.Mark().Term
-	f := newFeeder(&Service{Config: Config{Log: log}}, o, o.store("0").node, "", sealer("key"))
+	f := newFeeder(&Service{Config: Config{Log: log}}, o, o.store("0").node, sealer("key"))
 	f.rebases = client
 	var states sync.WaitGroup
 	t.Cleanup(states.Wait)

@@ -14,12 +14,13 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/tail"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -156,7 +157,7 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	pass, err := auth.CA{Key: grid.CaKey}.Pass()
+	pass, err := grid.Authority().Pass()
 	return &survey{
 		Options: o, dialer: dialer, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, sealer: grid.CaKey, directory: grid.Directory,
 		heard: map[string]*api.TailStanding{}, at: map[string]string{}, answers: map[string]error{}, seats: map[seat]bool{},
@@ -238,6 +239,11 @@ func (v *survey) hearAll(ctx context.Context) error {
 			}
 		}
 		v.ask(ctx)
+		for _, err := range v.answers {
+			if connect.CodeOf(err) == connect.CodePermissionDenied { // the backup has been shut out
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/tail"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
@@ -272,8 +271,7 @@ func (s *Service) Lead(ctx context.Context) {
 		return
 	}
 	state, ledger := s.Registry.State(), s.Machine.Ledger()
-	pass, err := auth.CA{Key: state.GetCaKey()}.Pass()
-	if err != nil {
+	if _, err := state.Authority().Pass(); err != nil {
 		s.Node.Log.Error("cannot send the log to the stores", "error", err)
 		return
 	}
@@ -328,7 +326,7 @@ func (s *Service) Lead(ctx context.Context) {
 					var running context.Context
 					running, stops[to] = context.WithCancel(ctx)
 					sessions.Go(func() {
-						crash.Loop(running, func(ctx context.Context) { newFeeder(s, o, n, pass, state.GetCaKey()).run(ctx) })
+						crash.Loop(running, func(ctx context.Context) { newFeeder(s, o, n, state.GetCaKey()).run(ctx) })
 					})
 				}
 			}

@@ -10,7 +10,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/core"
-	"example.org/tess/internal/platform/auth"
 )
 
 // testimonyWait is how long a store that may not be needed holds an election up.
@@ -52,7 +51,7 @@ func (s *Service) Testify(ctx context.Context) (*replica.Testimony, error) {
 	if ledger.GetRoster() == nil {
 		return nil, errNoRoster
 	}
-	pass, err := auth.CA{Key: state.GetCaKey()}.Pass()
+	pass, err := state.Authority().Pass()
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -24,7 +23,7 @@ func beckon(ctx context.Context, n *node.Node, members *registry.Machine, nodes 
 			continue
 		}
 		state := members.State()
-		ca := auth.CA{Certificate: state.GetCaCertificate(), Key: state.GetCaKey()}
+		ca := state.Authority()
 		round, cancel := context.WithTimeout(ctx, 3*askWait)
 		var calls sync.WaitGroup
 		for _, server := range nodes() {

@@ -22,16 +22,13 @@ func (s *Service) NoteBackup(ctx context.Context, _ *api.NoteBackupRequest) (_ *
 	return new(api.NoteBackupResponse), err
 }
 
-// Pass is what this state's holder shows the stores, to read their copy of the log.
-func (s *State) Pass() (string, error) {
+// Authority is what this state's holder signs passes with.
+func (s *State) Authority() auth.CA {
 	var masters [][]byte
 	if s.Directory.GetProofsOnly() { // a store of release 0.8 takes only the plain pass
 		masters = slices.Collect(maps.Values(s.Masters))
 	}
-	if s.GateMaster != nil {
-		masters = append(masters, s.GateMaster)
-	}
-	return auth.CA{Key: s.CaKey}.Pass(masters...)
+	return auth.CA{Certificate: s.CaCertificate, Key: s.CaKey, Masters: append(masters, s.GateMasters...)}
 }
 
 // shutOutBackups has the stores refuse every backup that lacks the newest key. There must be one that has it.
@@ -43,6 +40,6 @@ func (s *State) shutOutBackups() error {
 	case s.BackedUpKey != newest:
 		return errors.New("no backup would be left that can be restored: take one with `tess admin backup`, now that the key is rotated")
 	}
-	s.GateMaster, s.Directory.BackupGate = s.Masters[newest], auth.Gate(s.Masters[newest])
+	s.setGate(s.Masters[newest])
 	return nil
 }

@@ -50,7 +50,7 @@ func Mount(n *node.Node) *Server {
 		h.ServeHTTP(w, r)
 	}), auth.Store, api.Role_ROLE_MATCHMAKER)
 	for _, procedure := range []string{api.TailLookProcedure, api.TailFetchProcedure} {
-		n.Mux.Handle(procedure, n.WithPass(auth.CA.CheckPass, h))
+		n.Mux.Handle(procedure, n.WithPass(h))
 	}
 	return s
 }

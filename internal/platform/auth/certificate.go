@@ -39,9 +39,10 @@ func NewKey() (private, public []byte, err error) {
 
 // A CA is the grid's certificate authority.
 type CA struct {
-	Certificate []byte // DER
-	Key         []byte // PKCS #8
-	Gate        []byte // Directory.backup_gate
+	Certificate []byte   // DER
+	Key         []byte   // PKCS #8
+	Gate        []byte   // Directory.backup_gate, to check passes
+	Masters     [][]byte // to sign them for a gate
 }
 
 // NewCA makes an authority.

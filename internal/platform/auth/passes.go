@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
+	"strings"
 )
 
 const addressText = "tess: a matchmaker is at "
@@ -13,7 +14,7 @@ const addressText = "tess: a matchmaker is at "
 // AddressPass returns the authority's word that a matchmaker is at an address. It outlasts every key, as a backup must.
 func (ca CA) AddressPass(address string) (string, error) { return ca.signText(addressText + address) }
 
-// CheckAddressPass needs only the authority's certificate.
+// CheckAddressPass needs only the authority's certificate and gate.
 func (ca CA) CheckAddressPass(address, pass string) error {
 	return ca.checkText(addressText+address, pass)
 }
@@ -28,7 +29,7 @@ func (ca CA) signText(text string) (string, error) {
 		return "", fmt.Errorf("the authority's key is a %T, which cannot sign", key)
 	}
 	signature, err := crypto.SignMessage(signer, rand.Reader, []byte(text), crypto.SHA256)
-	return base64.RawURLEncoding.EncodeToString(signature), err
+	return base64.RawURLEncoding.EncodeToString(signature) + ca.countersign(text), err
 }
 
 func (ca CA) checkText(text, pass string) error {
@@ -36,9 +37,10 @@ func (ca CA) checkText(text, pass string) error {
 	if err != nil {
 		return err
 	}
-	signature, err := base64.RawURLEncoding.DecodeString(pass)
+	signatures := strings.Split(pass, ".")
+	signature, err := base64.RawURLEncoding.DecodeString(signatures[0])
 	if err != nil || root.CheckSignature(x509.ECDSAWithSHA256, []byte(text), signature) != nil {
 		return ErrBadToken
 	}
-	return nil
+	return ca.checkGate(text, signatures[1:])
 }

@@ -16,17 +16,6 @@ import (
 // It is signed by the grid's authority all the same, since a restored leader may have no key that the server knows.
 const beckonPath = "/v1/leader"
 
-// WithPass wraps a handler for callers that have a pass which the grid's authority signs.
-func (n *Node) WithPass(check func(auth.CA, string) error, h http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := check(n.Authority(), auth.Bearer(r)); err != nil {
-			http.Error(w, err.Error(), http.StatusUnauthorized)
-			return
-		}
-		h.ServeHTTP(w, r)
-	})
-}
-
 func (n *Node) serveBeckon(w http.ResponseWriter, r *http.Request) {
 	address := r.URL.Query().Get("at")
 	if err := n.Authority().CheckAddressPass(address, auth.Bearer(r)); err != nil {

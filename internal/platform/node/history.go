@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,7 +32,6 @@ const (
 // A leader whose past lacks that point refuses the call, so a server never follows one that has gone back.
 type witness struct {
 	next http.RoundTripper
-	led  atomic.Bool // a leader has answered this process
 
 	mu   sync.Mutex
 	seen *api.History        // replaced, never changed
@@ -78,7 +76,6 @@ func (w *witness) see(m *api.Mark) bool {
 	case old == nil || m.Term > old.Term || m.Term == old.Term && m.Index > old.Index:
 		w.seen = &api.History{Newest: m, LeftGroups: left}
 	}
-	w.led.CompareAndSwap(false, m != nil)
 	return true
 }
 

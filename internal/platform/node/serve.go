@@ -54,6 +54,21 @@ func (n *Node) Guard(h http.Handler, a auth.Audience, roles ...api.Role) http.Ha
 	})
 }
 
+// WithPass wraps a handler for callers that may read the log's tail.
+func (n *Node) WithPass(h http.Handler) http.Handler {
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch err := n.Authority().CheckPass(auth.Bearer(r)); {
+		case err == nil:
+			h.ServeHTTP(w, r)
+		case errors.Is(err, auth.ErrShutOut):
+			_ = refusals.Write(w, r, connect.NewError(connect.CodePermissionDenied, err)) // fails only if the caller has gone
+		default:
+			_ = refusals.Write(w, r, connect.NewError(connect.CodeUnauthenticated, err))
+		}
+	})
+}
+
 // Authorize checks a token as Handle does, but for CheckCaller. Its errors are Connect errors.
 func (n *Node) Authorize(token string, a auth.Audience, roles ...api.Role) (*api.Claims, error) {
 	claims, err := n.Keys.Verify(a, token)
