@@ -31,6 +31,14 @@ func TestABackupThatIsShutOutDoesNotGiveTheNextKey(t *testing.T) {
 	// The later backup still restores all that was confirmed, also once its own key has gone.
 	retireKey(g)
 	task := g.Run("submit", "--", "true")
-	restoreWithNewAdmin(t, g, named(g, "matchmaker"))
+	members := named(g, "matchmaker")
+	wipe(t, g, members...)
+	g.Run(restoreInto(g, "b")...)
+	startNodes(t, g, members...)
 	g.Run("status", task)
+
+	restoreWithNewAdmin(t, g, members)
+	if node.SavedDirectory(g.Process(members[0]).Dir).GetBackupGate() == nil {
+		t.Error("going back to that backup lets the stolen one in again")
+	}
 }

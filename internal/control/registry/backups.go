@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -42,4 +43,13 @@ func (s *State) shutOutBackups() error {
 	}
 	s.setGate(s.Masters[newest])
 	return nil
+}
+
+// recallGate keeps shut out, after a restore, the backups that the history which it leaves out had shut out.
+func (s *State) recallGate(gate []byte) {
+	for _, master := range s.Masters {
+		if bytes.Equal(auth.Gate(master), gate) {
+			s.GateMaster, s.Directory.BackupGate = master, gate
+		}
+	}
 }

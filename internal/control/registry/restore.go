@@ -56,6 +56,7 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	}
 	next.recallDenials(r.Forgotten, matchmakers)
 	if r.Forgotten != nil {
+		next.recallGate(r.Forgotten.GetBackupGate())
 		d.Withdrawn = r.Forgotten.GetWithdrawn()
 		if next.recallKeys(r.Forgotten); next.trustsRetiredKey() {
 			next.retireBackupsKeys(slices.AppendSeq(slices.Collect(maps.Values(next.NodeTokens)), maps.Values(r.NodeTokens)))
