@@ -45,11 +45,17 @@ func (s *State) shutOutBackups() error {
 	return nil
 }
 
+func (s *State) setGate(master []byte) {
+	if gate := auth.Gate(master); !bytes.Equal(gate, s.Directory.BackupGate) {
+		s.GateMasters, s.Directory.BackupGate = append(s.GateMasters, master), gate
+	}
+}
+
 // recallGate keeps shut out, after a restore, the backups that the history which it leaves out had shut out.
 func (s *State) recallGate(gate []byte) {
 	for _, master := range s.Masters {
 		if bytes.Equal(auth.Gate(master), gate) {
-			s.GateMaster, s.Directory.BackupGate = master, gate
+			s.setGate(master)
 		}
 	}
 }

@@ -44,7 +44,7 @@ type State struct {
 	Rollout           *api.Rollout                 `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	BackedUpMs        int64                        `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`                                                // when an admin last saved a backup
 	BackedUpKey       uint32                       `protobuf:"varint,670,opt,name=backed_up_key,json=backedUpKey,proto3" json:"backed_up_key,omitempty"`                                            // the newest key then, if that backup signs its pass with it
-	GateMaster        []byte                       `protobuf:"bytes,671,opt,name=gate_master,json=gateMaster,proto3" json:"gate_master,omitempty"`                                                  // the secret behind Directory.backup_gate, which outlasts its key
+	GateMasters       [][]byte                     `protobuf:"bytes,671,rep,name=gate_masters,json=gateMasters,proto3" json:"gate_masters,omitempty"`                                               // the secrets behind Directory.backup_gate and the earlier ones, which a store that was away still has
 	Folders           map[string]*api.ServerFolder `protobuf:"bytes,20,rep,name=folders,proto3" json:"folders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // where each store last ran
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -199,9 +199,9 @@ func (x *State) GetBackedUpKey() uint32 {
 	return 0
 }
 
-func (x *State) GetGateMaster() []byte {
+func (x *State) GetGateMasters() [][]byte {
 	if x != nil {
-		return x.GateMaster
+		return x.GateMasters
 	}
 	return nil
 }
@@ -440,7 +440,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xe6\b\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xe8\b\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -464,9 +464,8 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\arollout\x18\x0e \x01(\v2\x10.tess.v1.RolloutR\arollout\x12 \n" +
 	"\fbacked_up_ms\x18\x0f \x01(\x03R\n" +
 	"backedUpMs\x12#\n" +
-	"\rbacked_up_key\x18\x9e\x05 \x01(\rR\vbackedUpKey\x12 \n" +
-	"\vgate_master\x18\x9f\x05 \x01(\fR\n" +
-	"gateMaster\x12>\n" +
+	"\rbacked_up_key\x18\x9e\x05 \x01(\rR\vbackedUpKey\x12\"\n" +
+	"\fgate_masters\x18\x9f\x05 \x03(\fR\vgateMasters\x12>\n" +
 	"\afolders\x18\x14 \x03(\v2$.tess.registry.v1.State.FoldersEntryR\afolders\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
