@@ -40,10 +40,14 @@ func TestAServerReportsThoughEachNewCertificateIsDueForRenewal(t *testing.T) {
 		}
 	})
 	n := g.Join(&api.Node{Name: "o", Role: api.Role_ROLE_ORIGIN}, "")
+	reported := func(name string) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(g.Registry.Nodes(), func(s *api.NodeState) bool { return s.Node.Name == name && s.Up })
+		}
+	}
+	waittest.Until(t, "the matchmaker has joined, which the handler below refuses it", reported(g.Matchmaker.Name))
 	_, handler := api.NewGridHandler(leader)
 	g.Matchmaker.Handle(api.GridJoinProcedure, handler, auth.Control, api.Role_ROLE_ORIGIN)
 	g.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
-	waittest.Until(t, "its report", func() bool {
-		return slices.ContainsFunc(g.Registry.Nodes(), func(s *api.NodeState) bool { return s.Node.Name == "o" && s.Up })
-	})
+	waittest.Until(t, "its report", reported("o"))
 }
