@@ -67,7 +67,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	"NamedInputs": {always: "name inputs listed"},
 	"Seeds":       {always: "key first user_key"},
 	"Input":       {always: "file packs", ignored: "capability"},
-	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions paths_at"},
+	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions paths_at capability"},
 }
 
 // classOf also reports whether the field is listed.
