@@ -85,7 +85,7 @@ type settingsEntry struct {
 	OutputQuota       units.Size     `yaml:"output_quota,omitempty"`         // once a user stores this much, their jobs are held before they run (default no limit)
 	MaxOutput         units.Size     `yaml:"max_output,omitempty"`           // the most output that one job may have (default 100GB)
 	MaxLog            units.Size     `yaml:"max_log,omitempty"`              // how much is kept of a job's stdout, and of its stderr (default 10MB)
-	Copies            uint32         `yaml:"copies,omitempty"`               // how many copies the stores keep of each output and upload, up to 5 (default 2)
+	Copies            uint32         `yaml:"copies,omitempty"`               // how many copies the stores keep of each output and upload, from 2 to 5 (default 3, or 2 while the stores are on fewer than three machines)
 	KeepOutputs       gridKeepTime   `yaml:"keep_outputs,omitempty"`         // how long new tasks that give no `--keep` are kept after they end (default for ever)
 }
 

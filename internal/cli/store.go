@@ -19,7 +19,7 @@ import (
 func newStoreCommand() *cobra.Command {
 	var options node.Options
 	var further diskList
-	size, scrub := units.Size(0), units.Size(store.DefaultScrubRate)
+	size, scrub := units.Size(0), units.Size(0)
 	cmd := newRoleCommand(api.Role_ROLE_STORE, "Keep outputs, logs and bundles", &options, func(ctx context.Context, n *node.Node) error {
 		further.fillIn(int64(size))
 		return store.Run(ctx, n, store.Config{Disks: further, MakeDisks: options.MayBeEmpty || n.Founded(), Capacity: int64(size), ScrubRate: int64(scrub)})
@@ -28,7 +28,7 @@ func newStoreCommand() *cobra.Command {
 	cmd.AddCommand(newStoreInitCommand())
 	cmd.Flags().Var(&size, "size", "the most to keep in --dir, or on each disk that names no size (default: all of the disk but 0.5%, at most 4GiB)")
 	cmd.Flags().Var(&further, "disk", "a folder on a disk of its own, `DIR[=SIZE]`, to take new objects in place of --dir; repeat it for each disk")
-	cmd.Flags().Var(&scrub, "scrub-rate", "how much to read and verify each second in the background")
+	cmd.Flags().Var(&scrub, "scrub-rate", "how much to read and verify each second in the background (default: enough to read everything in a week, and at least 50MiB)")
 	return cmd
 }
 

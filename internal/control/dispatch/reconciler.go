@@ -241,7 +241,7 @@ func (r *reconciler) sweep() {
 	r.noteFetches(nodes, stuckLeases*r.lease())
 	r.health.Stores = health.SurveyStores(nodes)
 	for _, region := range r.dir.GetLayout().GetRegions() {
-		r.sched.SetKeeps(region.GetName(), placement.Keeps(nodes, region.GetName()))
+		r.sched.SetKeeps(region.GetName(), placement.Of(r.dir).Keeps(nodes, region.GetName()))
 	}
 	// A region that is cut off works on with its stores.
 	r.backlog.watchStores(slices.DeleteFunc(slices.Clone(nodes), func(n *api.NodeState) bool { return !(returns{r}).hasSpoken(n.GetNode().GetRegion()) }))

@@ -10,6 +10,7 @@ package placement
 
 import (
 	"cmp"
+	"net"
 	"slices"
 
 	"example.org/tess/api"
@@ -17,22 +18,38 @@ import (
 )
 
 const (
-	// Least is how many copies a commit waits for, and the default of Policy.Copies.
+	// Least is how many copies a commit waits for.
 	Least = 2
+	// Usual is the default of Policy.Copies. With two, a grid of the target's size would lose outputs every year (journal/three-copies.md).
+	Usual = 3
 	// Most bounds Policy.Copies.
 	Most = 5
 	// Centre is the region of the stores that stand in none.
 	Centre = ""
 )
 
-// A Policy is what the operator has asked for.
+// keepsUsual is the api.Vocabulary of the first stores that know that default. Older ones would take a third copy for a surplus one.
+const keepsUsual = 11
+
+// A Policy is what the operator has asked for, or the default.
 type Policy struct {
 	Copies int // on stores that stay, at two sites if the stores are at that many
 }
 
-// Of returns a grid's policy.
+// Of returns a grid's policy. The default needs stores on three machines, since a copy beside another outlives little that the other does not.
 func Of(d *api.Directory) Policy {
-	return Policy{Copies: max(int(d.GetLayout().GetSettings().GetCopies()), Least)}
+	if asked := d.GetLayout().GetSettings().GetCopies(); asked > 0 {
+		return Policy{Copies: max(int(asked), Least)}
+	}
+	machines := map[string]bool{}
+	for _, n := range all(d) {
+		if n.GetVocabulary() < keepsUsual {
+			return Policy{Copies: Least}
+		} else if host, _, _ := net.SplitHostPort(n.GetAddress()); !n.GetDraining() {
+			machines[host] = true
+		}
+	}
+	return Policy{Copies: min(max(len(machines), Least), Usual)}
 }
 
 // A Distance says how many regions' links lie between two places.

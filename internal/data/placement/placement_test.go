@@ -138,3 +138,24 @@ func TestALayoutThatOneSiteCouldEndSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestThreeCopiesAreTheDefaultOnThreeMachinesOfThisRelease(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*api.Directory)
+		want   int
+	}{
+		"three machines":          {func(*api.Directory) {}, 3},
+		"two are asked for":       {func(d *api.Directory) { d.Layout.Settings.Copies = 2 }, 2},
+		"two share a machine":     {func(d *api.Directory) { d.Nodes[0].Address = "s1:7445" }, 2},
+		"one drains":              {func(d *api.Directory) { d.Nodes[0].Draining = true }, 2},
+		"one is yet of the older": {func(d *api.Directory) { d.Nodes[0].Vocabulary = keepsUsual - 1 }, 2},
+	} {
+		d := grid(0, "a", "a", "b")
+		for _, n := range d.Nodes {
+			n.Address, n.Vocabulary = n.Name+":7444", api.Vocabulary
+		}
+		if c.change(d); Of(d).Copies != c.want {
+			t.Errorf("%s: %d copies", name, Of(d).Copies)
+		}
+	}
+}

@@ -39,9 +39,10 @@ func Roomy(stores []*api.NodeState, bytes int64) (roomy []*api.Node) {
 	return roomy
 }
 
-// Keeps reports whether a region's outputs can commit without leaving it: stores at two of its sites are up, and have room.
-func Keeps(nodes []*api.NodeState, region string) bool {
-	return Apart(slices.DeleteFunc(Roomy(nodes, 0), func(n *api.Node) bool { return n.GetRegion() != region }))
+// Keeps reports whether a region's outputs stay off its link: it has a store for each copy, at two sites, and those are up and have room.
+func (p Policy) Keeps(nodes []*api.NodeState, region string) bool {
+	own := slices.DeleteFunc(Roomy(nodes, 0), func(n *api.Node) bool { return n.GetRegion() != region })
+	return len(own) >= p.Copies && Apart(own)
 }
 
 // Stores returns the stores among some servers, or those of them that pass a test.

@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
@@ -67,6 +68,13 @@ func patient(cfg Config) Config {
 }
 
 func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) string, cfg Config, sites ...string) *grid {
+	if settings.Copies == 0 {
+		settings.Copies = placement.Least // so that one fault leaves a single copy
+	}
+	return newGridAsSet(t, settings, address, cfg, sites...)
+}
+
+func newGridAsSet(t testing.TB, settings *api.Settings, address func(testing.TB) string, cfg Config, sites ...string) *grid {
 	g := &grid{Grid: nodetest.New(t, settings), t: t, cfg: cfg}
 	path, custody := api.NewCustodyHandler(g)
 	g.Matchmaker.Handle(path, custody, auth.Control, api.Role_ROLE_STORE)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -90,7 +89,7 @@ func (s *server) hasRead(ticket string, deep bool) (read, all bool) {
 }
 
 func (s *server) isSmall(usage packs.Usage) bool {
-	return max(usage.Bytes, usage.Objects*leastScrubCost)/smallSeconds <= cmp.Or(s.cfg.ScrubRate, DefaultScrubRate)
+	return scrubCost(usage)/smallSeconds <= s.scrubRate(usage)
 }
 
 // readOnRequest reads all the copies whenever a check asks, as fast as the disk gives them.

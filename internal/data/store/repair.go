@@ -284,6 +284,9 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 	known := r.backlog.entry(id)
 	ctx = context.WithValue(ctx, ownerKey{}, known.owner)
 	peers, furthest := r.racer.Paces.Prefer(r.partners(id.Key), outlier.Slow, r.standsIn), placement.Foreign
+	if placement.Apart(holders) { // so a further copy may be at this site, and need cross no link
+		slices.SortStableFunc(peers, func(a, b *api.Node) int { return int(placement.To(a, r.Region) - placement.To(b, r.Region)) })
+	}
 	for i, peer := range peers {
 		name, distance := peer.GetName(), placement.To(peer, r.Region)
 		if distance > furthest || !r.view.policy.Adds(holders, peer) {

@@ -18,6 +18,9 @@ import (
 )
 
 const (
+	// By default a pass takes no longer than this, however large the store, and a small store's is at leastScrubRate.
+	scrubPass      = 7 * 24 * time.Hour
+	leastScrubRate = 50 << 20
 	// A small object costs the scrub as much as this many bytes, which bounds its seeks too.
 	leastScrubCost = 32 << 10
 	scrubBurst     = 1 << 20
@@ -26,10 +29,15 @@ const (
 	alarmFactor = 8
 )
 
+func scrubCost(u packs.Usage) int64 { return max(u.Bytes, u.Objects*leastScrubCost) }
+
+func (s *server) scrubRate(u packs.Usage) int64 {
+	return cmp.Or(s.cfg.ScrubRate, max(leastScrubRate, scrubCost(u)/int64(scrubPass.Seconds())))
+}
+
 // scrub reads every object over and over. Once a bad one is dropped, the other holder is asked to send it again.
 func (s *server) scrub(ctx context.Context) error {
-	usual := rate.Limit(cmp.Or(s.cfg.ScrubRate, DefaultScrubRate))
-	limiter, lossesAtStart := rate.NewLimiter(usual, scrubBurst), uint64(0)
+	limiter, lossesAtStart := rate.NewLimiter(leastScrubRate, scrubBurst), uint64(0)
 	pace := func(r io.Reader) io.Reader { return pacedReader{ctx, r, limiter} }
 	// The place is kept so that a store which restarts often still reaches the end. It is only a hint.
 	bookmark := filepath.Join(s.Dir, "scrub-v1.json")
@@ -47,18 +55,28 @@ func (s *server) scrub(ctx context.Context) error {
 	}
 	for ctx.Err() == nil {
 		objects, err := s.disk.List(after, surveyBatch)
+		usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
+		var reading errgroup.Group
+		reading.SetLimit(max(len(s.cfg.Disks), 1)) // one reader would go no faster than one disk
 		for _, o := range objects {
-			if limiter.WaitN(ctx, int(max(leastScrubCost-o.Size, 0))) != nil {
-				return nil //nolint:nilerr // ctx has ended
-			}
-			if err := s.disk.Check(o.ID, pace); err != nil && !errors.Is(err, packs.ErrNotFound) && ctx.Err() == nil {
-				warnings.Do(func() { s.Log.Warn("cannot verify an object", "object", o.Key, "error", err) })
-			}
+			limit := rate.Limit(s.scrubRate(usage))
 			if s.disk.Losses() > lossesAtStart {
-				limiter.SetLimit(alarmFactor * usual)
+				limit *= alarmFactor
 			}
-			s.scrubbedBytes.Add(float64(o.Size))
+			if limiter.SetLimit(limit); limiter.WaitN(ctx, int(max(leastScrubCost-o.Size, 0))) != nil {
+				break
+			}
+			reading.Go(func() error {
+				if err := s.disk.Check(o.ID, pace); err != nil && !errors.Is(err, packs.ErrNotFound) && ctx.Err() == nil {
+					warnings.Do(func() { s.Log.Warn("cannot verify an object", "object", o.Key, "error", err) })
+				}
+				s.scrubbedBytes.Add(float64(o.Size))
+				return nil
+			})
 			after = o.ID
+		}
+		if _ = reading.Wait(); ctx.Err() != nil { // none fails
+			break
 		}
 		done := err != nil || len(objects) < surveyBatch
 		if done {
@@ -72,7 +90,6 @@ func (s *server) scrub(ctx context.Context) error {
 		if losses := s.disk.Losses(); done && losses > lossesAtStart {
 			lossesAtStart = losses
 		} else if done {
-			limiter.SetLimit(usual)
 			select {
 			case <-ctx.Done():
 			case <-time.After(restLeases * s.Directory().Lease()):

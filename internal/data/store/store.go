@@ -41,15 +41,12 @@ import (
 	"example.org/tess/internal/platform/pebbleio"
 )
 
-// DefaultScrubRate reads a 100 TB store through in about three weeks.
-const DefaultScrubRate = 50 << 20
-
 // Config is a store's own settings.
 type Config struct {
 	Capacity      int64                // bytes of objects; 0 leaves the disk as the only limit
 	Disks         []disks.Spec         // if set, new objects go there and not into the store's folder
 	MakeDisks     bool                 // those that are empty at this start need no `tess store init`
-	ScrubRate     int64                // bytes a second; 0 is DefaultScrubRate
+	ScrubRate     int64                // bytes a second; 0 is as fast as scrubPass needs
 	Sync          func(*os.File) error // as in packs.Config
 	LeastPatience time.Duration        // as in storeclient.Client
 }

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/platform/waittest"
+)
+
+// Nothing has read the damaged copy when another holder's disk fails with no sign. Each store has a loopback address of its own.
+func TestByDefaultAnOutputOutlivesUnseenDamageAndALostDisk(t *testing.T) {
+	t.Parallel()
+	g := newGridAsSet(t, &api.Settings{LeaseS: 2}, anyAddress, patient(Config{ScrubRate: 1}), "s0", "s1", "s2", "s3")
+	waittest.Until(t, "the first surveys", g.surveyed)
+	all := g.putMany(1, 1)
+	holders := g.holders(all[0])
+	if !parceltest.Flip(t, holders[0].Dir, output(all[0].Object)["result"][:1000]) {
+		t.Fatal("found nothing to damage")
+	}
+	g.wipe(holders[1])
+	g.mustRead(all)
+	g.start(holders[1])
+	g.awaitSites(3, all)
+}
+
+func TestAThirdCopyCrossesNoLinkThatItNeedNot(t *testing.T) {
+	t.Parallel()
+	for crossings, sites := range [][]string{{"r0-a", "r0-a", "r0-b", "c0", "c1"}, {"r0-a", "r0-a", "c0", "c1"}} {
+		g := newGridAsSet(t, &api.Settings{LeaseS: 2}, anyAddress, patient(Config{}), sites...)
+		g.client.Region = "r0"
+		waittest.Until(t, "the first surveys", g.surveyed)
+		for _, stored := range g.putMany(1, 20) {
+			byRegion := map[string]int{}
+			for _, s := range g.holders(stored) {
+				byRegion[s.Region]++
+			}
+			if byRegion[placement.Centre] != crossings || byRegion["r0"] != 3-crossings {
+				t.Fatalf("with stores at %q, the regions of %s are %v", sites, stored.Object, byRegion)
+			}
+		}
+	}
+}
+
+func TestTheScrubOfAnyStoreTakesAWeekAtMost(t *testing.T) {
+	for _, u := range []packs.Usage{{Bytes: 1e9}, {Bytes: 100e12}, {Bytes: 2e15}, {Bytes: 1e12, Objects: 5e9}} {
+		if days := max(u.Bytes, u.Objects*leastScrubCost) / new(server).scrubRate(u) / 86400; days > 7 {
+			t.Errorf("%+v takes %d days", u, days)
+		}
+	}
+}
