@@ -110,7 +110,7 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 		return "", err
 	}
 	id, mode := c.id, c.mode
-	path := copyPath + storeclient.Query(id.Key, id.Hash)
+	path := copyPath + storeclient.Query(id.Key, id.Hash) + "&boot=" + s.boot
 	if mode != packs.Once {
 		path += "&repair=1"
 	}
@@ -137,6 +137,7 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	if claims, err := auth.Peek(string(receipt)); err != nil || claims.GetName() != peer.GetName() {
 		return "", fmt.Errorf("the server at %s is not %s", peer.GetAddress(), peer.GetName())
 	}
+	s.relyOnReceipt(id, string(receipt))
 	return string(receipt), nil
 }
 
@@ -155,6 +156,7 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 	if err := s.keep(r.Context(), id, m, body, mode); err != nil {
 		return nil, err
 	}
+	s.relyOn(id, auth.Caller(r.Context()).GetName(), r.URL.Query().Get("boot"))
 	// The disk may have spoiled an earlier copy, and a store may be about to leave on the strength of this one.
 	if mode != packs.Once {
 		if err := s.disk.Check(id, beat.Watch); err != nil {

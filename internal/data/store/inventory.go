@@ -43,6 +43,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	}
 	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
 		Generation: s.generation(), Erred: s.erred()}
+	answer.Follows = s.follows(answer.Generation)
 	// A store that is about to drop its copies may be the only one to know what they still lack.
 	if r.URL.Query().Has("mend") || r.URL.Query().Has("verify") {
 		s.hint(ids)
@@ -94,7 +95,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 func (s *server) standing() *storeclient.Standing {
 	standing := &storeclient.Standing{}
 	d := s.damage.Load()
-	if v := s.surveyed.Load(); v != nil && v.equal(s.view.Load()) && d != nil && d.losses == s.disk.Losses() && s.backlog.counts()[unknown] == 0 {
+	if v := s.view.Load(); v != nil && v.equal(s.surveyed.Load()) && d != nil && d.losses == s.disk.Losses() && s.backlog.counts()[unknown] == 0 {
 		missed := slices.Concat(d.lost, d.single)
 		standing.Lost, standing.Missed = len(d.lost), missed[:min(len(missed), storeclient.HoldsBatch)]
 		standing.Surveyed, standing.Copies = storeclient.Generations{}, v.policy.Copies
@@ -102,8 +103,8 @@ func (s *server) standing() *storeclient.Standing {
 			standing.Draining = []string{s.Name}
 		}
 		for name, peer := range v.peers {
-			standing.Surveyed[name] = peer.generation
-			if peer.draining {
+			standing.Surveyed[name] = v.generation(name)
+			if peer.Draining {
 				standing.Draining = append(standing.Draining, name)
 			}
 		}

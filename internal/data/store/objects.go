@@ -225,6 +225,7 @@ func (s *server) receipt(id packs.ID, m *parcel.Manifest, holdings string) strin
 // stored answers an upload that this store has synced.
 func (s *server) stored(ctx context.Context, id packs.ID, m *parcel.Manifest, holdings, otherReceipt string) ([]byte, error) {
 	s.backlog.disown(id)
+	s.relyOnReceipt(id, otherReceipt) // again, since it may have come before the copy here was made
 	s.completeCopies(ctx, id, m.Size, []*api.Node{s.self(), s.signer(otherReceipt)})
 	stored := describe(id, m)
 	stored.Receipts = []string{s.receipt(id, m, holdings), otherReceipt}

@@ -20,6 +20,7 @@ type view struct {
 	policy   placement.Policy
 	returns  int // times that a store has come back after its grace, so that no view from before equals one from after
 
+	runs       map[string]run // of each peer, the last that has answered
 	others, up []*api.Node
 	statuses   map[string]*api.NodeStatus
 	erred      map[string]string // as in storeclient.Holding
@@ -29,8 +30,17 @@ type view struct {
 func (v *view) inGrace() bool { return len(v.restarting) > 0 }
 
 type peerView struct {
-	generation, site string // generation is empty if it does not answer
-	draining         bool
+	Line     string `json:"line"` // that of its run, and empty if it does not answer
+	Site     string `json:"site"`
+	Draining bool   `json:"draining"`
+}
+
+// generation is empty for a store that does not answer.
+func (v *view) generation(name string) string {
+	if v.peers[name].Line == "" {
+		return ""
+	}
+	return v.runs[name].Generation
 }
 
 func (v *view) equal(other *view) bool {
@@ -45,6 +55,8 @@ func (s *server) outdated(v *view) bool {
 	})
 }
 
+func (s *server) tick() time.Duration { return min(s.Directory().Lease()/4, time.Second) }
+
 // every calls step a few times a lease and at each change of the directory, and at once while it returns true.
 func (s *server) every(ctx context.Context, step func() (more bool)) error {
 	for ctx.Err() == nil {
@@ -55,7 +67,7 @@ func (s *server) every(ctx context.Context, step func() (more bool)) error {
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-time.After(min(s.Directory().Lease()/4, time.Second)):
+		case <-time.After(s.tick()):
 		}
 	}
 	return nil
@@ -65,22 +77,31 @@ func (s *server) every(ctx context.Context, step func() (more bool)) error {
 func (s *server) watchPeers(ctx context.Context) error {
 	awaySince, overdue, returns := map[string]time.Time{}, map[string]bool{}, 0
 	var settled time.Time
-	records := map[string]record{}
+	records, runs := map[string]record{}, map[string]run{}
+	if s.resumed != nil {
+		runs = s.resumed.runs
+	}
 	return s.every(ctx, func() bool {
 		others := s.partners("")
 		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, restarting: map[string]bool{}, erred: map[string]string{},
-			draining: s.draining(), policy: placement.Of(s.Directory()), others: others, returns: returns}
+			draining: s.draining(), policy: placement.Of(s.Directory()), others: others, returns: returns, runs: map[string]run{}}
+		defer func() { runs = v.runs }()
 		answers := s.greet(ctx, others)
 		for _, peer := range others {
 			name := peer.GetName()
 			_, failed := s.unanswered.LoadAndDelete(name)
 			idle := s.view.Load() != nil && s.view.Load().equal(s.surveyed.Load())
+			v.runs[name] = runs[name].then(answers[name])
 			records[name] = records[name].after(answers[name].Generation, failed, idle, time.Now(), graceLeases*s.Directory().Lease())
 			if records[name].shunned {
 				delete(answers, name)
 				awaySince[name] = records[name].first
 			}
-			v.peers[name] = peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
+			seen := peerView{Site: peer.GetSite(), Draining: peer.GetDraining()}
+			if answers[name].Generation != "" {
+				seen.Line = v.runs[name].Line
+			}
+			v.peers[name] = seen
 			if standing := answers[name].Standing; standing != nil {
 				v.statuses[name], v.erred[name] = standing.Status, answers[name].Erred
 			}

@@ -31,9 +31,8 @@ var errPeerChanged = errors.New("a store has joined, stopped or started again")
 
 // survey asks about every object whenever the view has changed. A store that is away for a moment only interrupts it.
 func (s *server) survey(ctx context.Context) error {
-	var target *view
 	var at lap
-	done := false
+	target, done := s.resumed, s.resumed != nil
 	return s.every(ctx, func() bool {
 		now := s.view.Load()
 		if now == nil || now.inGrace() || s.outdated(now) {
@@ -41,6 +40,7 @@ func (s *server) survey(ctx context.Context) error {
 		}
 		if !now.equal(target) || done && s.backlog.needsSurvey() {
 			s.surveys.Add(1)
+			s.surveying.Store(true)
 			s.backlog.surveyBegins()
 			target, at, done = now, lap{after: at.after, end: at.after.Key}, false
 		}
@@ -58,6 +58,7 @@ func (s *server) survey(ctx context.Context) error {
 			done = true
 			s.backlog.surveyEnds()
 			s.surveyed.Store(now)
+			s.surveying.Store(false)
 		}
 		return true
 	})
@@ -208,7 +209,7 @@ func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []pa
 	uploading := s.uploading.among(ids)
 	answers := s.ask(ctx, peers, ids)
 	for _, peer := range peers {
-		if answers[peer.GetName()].Generation != v.peers[peer.GetName()].generation {
+		if answers[peer.GetName()].Generation != v.generation(peer.GetName()) {
 			if _, answered := answers[peer.GetName()]; !answered {
 				s.unanswered.Store(peer.GetName(), true)
 			}

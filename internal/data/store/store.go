@@ -2,7 +2,7 @@
 //
 // A store syncs an upload, has another store sync it too, and returns both
 // receipts. It deletes only what a logged tombstone covers, or a surplus copy on a logged decision. Stores keep no
-// record of who holds what: when one starts or stays away, each asks the others about all its
+// record of who holds what: when one may have lost objects or stays away, each asks the others about all its
 // objects and sends what lacks a copy. Otherwise only what is known to lack a copy is looked at.
 package store
 
@@ -64,10 +64,15 @@ type server struct {
 	recalls recalls
 	courier *courier.Courier
 	boot    string // random, so that peers notice each start
+	first   string // its generation at the start
+	sealed  string // the generation in which the last process stopped, if the disks are as it left them
 
 	view       atomic.Pointer[view]
 	surveyed   atomic.Pointer[view] // of the last survey to end
-	surveys    atomic.Uint64        // begun
+	resumed    *view                // of the last process's survey, if that still stands
+	surveying  atomic.Bool
+	unfinished atomic.Bool   // a pass over the objects was broken off by the stop
+	surveys    atomic.Uint64 // begun
 	greetings  greetings
 	unanswered sync.Map // the stores, by name, that have failed a count since the last view
 	ration     ration
@@ -117,6 +122,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 		return fmt.Errorf("open the store's objects: %w", err)
 	}
 	defer func() { err = errors.Join(err, s.close()) }()
+	s.resume()
 
 	s.client = storeclient.New(&http.Client{Transport: transport}, n.Directory)
 	s.client.GiveUpAfter, s.client.LeastPatience = 30*time.Second, cfg.LeastPatience
@@ -143,7 +149,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.SetStatus(s.status)
 	s.addMetrics()
 	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), s.space)
-	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.sendStraysHome, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, s.readForAiling, checkpoints.Run, s.tail.Run)
+	err = n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.sendStraysHome, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, s.readForAiling, checkpoints.Run, s.tail.Run)
+	if err == nil {
+		s.seal()
+	}
+	return err
 }
 
 func (s *server) patience() time.Duration {

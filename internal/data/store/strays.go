@@ -23,9 +23,9 @@ func (s *server) sendStraysHome(ctx context.Context) error {
 		return nil
 	}
 	var after packs.ID
-	var target *view
 	var rest time.Time
-	done := false
+	target, done := s.resumed, s.resumed != nil
+	defer func() { s.unfinished.CompareAndSwap(false, !done || target == nil || !target.equal(s.surveyed.Load())) }()
 	return s.every(ctx, func() bool {
 		v := s.view.Load()
 		if v == nil || v.inGrace() || !v.equal(s.surveyed.Load()) || time.Now().Before(rest) {

@@ -70,6 +70,7 @@ func (s *server) shedSurplus(ctx context.Context) error {
 	var after packs.ID
 	var began, rest time.Time // began is zero between passes
 	relieves := false
+	defer func() { s.unfinished.CompareAndSwap(false, !began.IsZero()) }()
 	return s.every(ctx, func() bool {
 		v := s.view.Load()
 		if v == nil || v.inGrace() || v.draining || !v.equal(s.surveyed.Load()) || time.Now().Before(rest) {

@@ -44,7 +44,9 @@ type Holding struct {
 	// Generation changes whenever the store may have lost objects without knowing which: at each
 	// start, since its disk may be old or empty, when it rebuilds its index, and when a restore lifts its tombstones.
 	Generation string `json:"run"`
-	Has        []bool `json:"has"` // true too for an object that it knows is deleted
+	// Follows is the generation in which it stopped, if it has since started with just what it had then.
+	Follows string `json:"follows,omitempty"`
+	Has     []bool `json:"has"` // true too for an object that it knows is deleted
 	// Erred is empty until it has found a bad copy since it started, and changes with each.
 	Erred string `json:"erred,omitempty"`
 	// Uploading is the places in the list of the objects that a client was storing through it, just before it looked.

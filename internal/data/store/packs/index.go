@@ -24,6 +24,7 @@ import (
 //	'u' pack           that a part of a pack could not be read, so it may hold more
 //	't' key            a tombstone
 //	's'                the state, written with every change
+//	'z'                a seal
 const indexVersion = 1
 
 type state struct {

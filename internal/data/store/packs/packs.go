@@ -79,6 +79,7 @@ type Store struct {
 	life    sync.RWMutex
 	index   *pebble.DB // nil once closed
 	damaged atomic.Bool
+	sealed  string
 
 	losses, rebuilds atomic.Uint64
 	dropping         sync.Mutex // taken before life, so that Dropped lists all that Losses has counted
@@ -115,7 +116,9 @@ func Open(cfg Config) (*Store, error) {
 	}
 	err = errors.Join(s.dir.MkdirAll("packs", 0o700), s.dir.RemoveAll("incoming"), s.dir.Mkdir("incoming", 0o700), s.syncFolder("."))
 	if err == nil {
-		if err = s.load(); err != nil && !pebbleio.Shortage(err) { // a rebuild reads every object, and would fail alike
+		if err = s.load(); err == nil {
+			s.breakSeal()
+		} else if !pebbleio.Shortage(err) { // a rebuild reads every object, and would fail alike
 			err = s.rebuild(err)
 		}
 	}

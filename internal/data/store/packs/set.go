@@ -42,6 +42,8 @@ type Disks interface { //nolint:interfacebloat // It is the whole of a Store.
 	Probe() error
 	Problems() []string
 	Sick(limit time.Duration) error
+	Seal(word string) error
+	Sealed() string
 	Close() error
 }
 
