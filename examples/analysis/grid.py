@@ -32,9 +32,9 @@ scores = tess.submit(
     estimate="1m",
     deliver=f"{folder}/scores",
 )
-weights = tess.map(physics.sum_of_weights, input_task=skim, tree="Runs")
+weights = tess.map(lambda runs: tess.Sum(physics.sum_of_weights(runs)), input_task=skim, tree="Runs")
 filled = tess.map(
-    physics.fill,
+    lambda events, chunk: {name: tess.Sum(counts) for name, counts in physics.fill(events, chunk).items()},
     input_task=skim,
     friend={"fisher": scores},
     columns=["mass", "fisher.score"],

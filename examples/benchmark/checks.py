@@ -17,7 +17,7 @@ import tess
 def once(dataset: Dataset, check: bool) -> tuple[float, float]:
     """Return the seconds of the whole map, and of result() once the task was done."""
     start = time.monotonic()
-    task = tess.map(dimuon.histograms, dataset.name, "Events", dimuon.COLUMNS, check=check)
+    task = tess.map(dimuon.mapped, dataset.name, "Events", dimuon.COLUMNS, check=check)
     task.wait()
     done = time.monotonic()
     if task.result()[0].sum() != dataset.files * dataset.events:

@@ -36,6 +36,10 @@ def histograms(events: Any) -> np.ndarray:
     return np.stack([np.bincount(np.clip(values // 4 + 1, 0, 101).astype(int), minlength=102) for values in flat])
 
 
+def mapped(events: Any) -> tess.Sum:
+    return tess.Sum(histograms(events))
+
+
 def analyse(path: str, first: int, last: int) -> np.ndarray:
     total = np.zeros((4, 102), int)
     handler = StreamSource if path.startswith("http:") else uproot.MemmapSource

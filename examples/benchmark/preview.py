@@ -19,7 +19,7 @@ VARIATIONS = 20
 
 
 def analyse(events: Any) -> Any:
-    return sum(dimuon.histograms(events) for _ in range(VARIATIONS))
+    return tess.Sum(sum(dimuon.histograms(events) for _ in range(VARIATIONS)))
 
 
 def start(**options: Any) -> tess.MapTask[Any]:
@@ -62,7 +62,8 @@ def whole(watch: bool = False, **options: Any) -> str:
 
 def trivial(preview: bool) -> float:
     began = time.monotonic()
-    assert tess.map(len, dataset="tiny", columns="MET_pt", preview=preview).result(progress=False) == 2000
+    task = tess.map(lambda events: tess.Sum(len(events)), dataset="tiny", columns="MET_pt", preview=preview)
+    assert task.result(progress=False) == 2000
     return time.monotonic() - began
 
 

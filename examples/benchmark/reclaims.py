@@ -103,7 +103,7 @@ def main() -> None:
     reports.bind(("127.0.0.1", 0))
     threading.Thread(target=listen, args=(reports, calls), daemon=True).start()
     with grid([dataset], args.cores, 1, "--lease=6s") as processes:
-        expected = tess.map(dimuon.histograms, dataset.name, "Events", dimuon.COLUMNS).result()
+        expected = tess.map(dimuon.mapped, dataset.name, "Events", dimuon.COLUMNS).result()
         pilots = [process for process in processes if process["role"] == "pilot"]
         fn, start = partial(traced, reports.getsockname(), args.passes), time.monotonic()
         task = tess.map(fn, dataset.name, "Events", dimuon.COLUMNS, join, save_every=f"{args.save_every}s")

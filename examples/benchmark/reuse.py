@@ -50,7 +50,7 @@ def mapped(seconds: float, **options: Any) -> tuple[list[int], object]:
         end = time.process_time() + seconds * len(events) / ENTRIES
         while time.process_time() < end:
             pass
-        return np.histogram(events.x.to_numpy(), 2500, (0, 1))[0]
+        return tess.Sum(np.histogram(events.x.to_numpy(), 2500, (0, 1))[0])
 
     task = tess.map(fill, **options)
     return list({task.id, task.final_id}), task.result().tolist()

@@ -75,7 +75,7 @@ def submitted(analysis: str, dataset: Dataset, stream: bool) -> np.ndarray:
 
 
 def mapped(dataset: Dataset) -> np.ndarray:
-    return tess.map(dimuon.histograms, dataset.name, "Events", dimuon.COLUMNS, chunk_size=dimuon.CHUNK).result()
+    return np.asarray(tess.map(dimuon.mapped, dataset.name, "Events", dimuon.COLUMNS, chunk_size=dimuon.CHUNK).result())
 
 
 def count_entries(path: str) -> int:

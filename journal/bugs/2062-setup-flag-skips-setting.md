@@ -22,3 +22,5 @@ A setting that the source plainly makes is now [sent](3324-calls-are-not-checked
 The sessions that test the witnesses now make their setting under another name, so that it is still lost.
 
 **Still open.** Any other difference in rare events that go into a sum with all others. Only running every range at home could show that. `test_a_session[a setting that only a rare event shows, in a sum of all]` is expected to fail.
+
+**In 0.9.0.** It stays. [Two rules were tried](../script-again.md): one refuses notebooks, and the other cannot see into compiled code.

@@ -22,3 +22,5 @@ A job now also reports what it had of a folder that was listed for an unknown pu
 That covers a pattern in a script or in compiled code, though no repeated answer differs. It costs one more run of the witnesses. The sessions "a script's pattern" test it.
 
 **Still open.** Code that only looks at the listed names, or reads every file, as ROOT does when it searches for a library. Counting every listing would refuse all work with ROOT. `test_a_session[a listing of the working folder that no command shows]` is expected to fail.
+
+**In 0.9.0.** Any listing during a call [needs the whole folder](../one-comparison.md). The expected failure is now a test.

@@ -36,3 +36,5 @@ A count of events from a list of their numbers does not grow with copies either,
 **Test.** `test_trials.py` and `test_sums.py`, which has the expected failure. Ten sessions of `test_checks.py` counted ranges, and now do so with a `reduce` of their own.
 
 **Cost.** About six more calls of at most 0.25 s each for a trial, or of the whole range where a number is rare, and a trial for each range that fills a new name. It is not measured on a benchmark. A count of ranges needs `reduce=` or a list.
+
+**In 0.9.0.** Bare numbers are refused, and each value [says how it is joined](../declared-joins.md). The trials are gone. `test_adding.py` and `test_rules.py` test it.

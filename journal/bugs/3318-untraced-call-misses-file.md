@@ -15,3 +15,5 @@ Where work is repeated at home, a file of the working folder that it [reads ther
 **Test.** `test_without_a_tracer_a_lack_is_refused_and_the_rest_is_unchecked`.
 
 **Cost.** A wrapper around `os.stat` on such machines; not measured.
+
+**In 0.9.0.** Python's jobs [run only where they are traced](../one-comparison.md). `test_a_function_runs_only_where_it_is_traced` tests it.

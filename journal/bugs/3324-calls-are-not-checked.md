@@ -17,3 +17,5 @@ Sending what any setter stores was rejected, since a flag such as `_ready` would
 **Test.** `test_assigned.py`, `test_a_call_does_not_lack_a_packages_setting_in_silence`, and its neighbours in `test_executor.py`, of which one is expected to fail.
 
 **Cost.** A fork for each function, up to 16 in an executor, and one more call at home before its result, or four if it differs.
+
+**In 0.9.0.** Calls with inputs, coffea and law have [the same comparison](../one-comparison.md) as a map. What a sample cannot show is a part of 2062.

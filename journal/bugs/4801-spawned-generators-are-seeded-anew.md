@@ -13,3 +13,5 @@
 **Test.** `test_a_spawned_generator_keeps_its_stream_in_the_first_call_that_gets_it`. The test after it is expected to fail.
 
 **Cost.** The session keeps each such generator alive.
+
+**In 0.9.0.** A function that draws from a generator of the session is [refused](../randomness.md). `test_rules.py` tests it.

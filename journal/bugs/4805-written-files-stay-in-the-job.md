@@ -13,3 +13,5 @@
 **Test.** `test_a_result_may_not_name_a_file_that_the_call_wrote_if_an_older_one_is_here`. The test after it is expected to fail.
 
 **Cost.** A hash of each such file.
+
+**In 0.9.0.** A call that leaves a file outside its temporary folder [fails](../one-comparison.md). `test_rules.py` tests it.

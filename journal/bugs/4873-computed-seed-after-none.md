@@ -11,3 +11,5 @@
 **Test.** `test_a_computed_seed_holds_in_a_generator_that_was_made_with_none` is expected to fail.
 
 **Cost.** None.
+
+**In 0.9.0.** A function that draws from a generator of the session is [refused](../randomness.md). `test_rules.py` tests it.

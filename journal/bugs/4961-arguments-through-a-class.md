@@ -11,3 +11,5 @@
 **Test.** `test_a_setting_that_an_import_makes_from_the_arguments_through_a_class_is_sent` is expected to fail.
 
 **Cost.** None.
+
+**In 0.9.0.** A job's imports [have the session's arguments](../randomness.md#imports-and-the-sessions-arguments). The expected failures are now tests.

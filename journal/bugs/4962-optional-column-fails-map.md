@@ -11,3 +11,5 @@
 **Test.** `test_a_column_may_be_optional` is expected to fail.
 
 **Cost.** None.
+
+**In 0.9.0.** A range that cannot be pickled is not sent home, and the job goes on. The expected failure is now a test.

@@ -11,3 +11,5 @@
 **Test.** `test_a_call_that_draws_from_a_jump_of_an_unseeded_generator_is_not_judged` is expected to fail.
 
 **Cost.** None.
+
+**In 0.9.0.** Generators are [no longer seeded anew by guess](../randomness.md), so a copy draws in a job what it draws at home.

@@ -9,7 +9,13 @@ import numpy as np
 import pytest
 import uproot
 
+import tess
+
 SIZES = [1000, 0, 2500, 300]  # entries in each file, which are numbered on through the dataset
+
+
+def count(events):
+    return tess.Sum(len(events))
 
 
 def pytest_configure(config):

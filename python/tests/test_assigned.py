@@ -1,4 +1,4 @@
-"""What a script plainly sets in an installed package is so in a job, and so are its generators and containers."""
+"""What a script plainly sets in an installed package is so in a job, and so are its containers."""
 
 import os
 import pickle
@@ -72,17 +72,14 @@ def test_a_job_draws_its_own_seed_through_a_helper_module(tmp_path):
     assert int(home) != int(first)
 
 
-NO_ARGUMENTS = pytest.mark.xfail(reason="4810, 4961: imports have no arguments", raises=AssertionError, strict=True)
 TIGHT = "sys.argv.append('--tight')"
 
 
 @pytest.mark.parametrize(
     ("module", "script"),
     [
-        pytest.param("pkg.CUT = 32 if '--tight' in sys.argv else 16", TIGHT, marks=NO_ARGUMENTS),
-        pytest.param(
-            "def tight(): return '--tight' in sys.argv\npkg.CUT = 16 + 16 * tight()", TIGHT, marks=NO_ARGUMENTS
-        ),
+        ("pkg.CUT = 32 if '--tight' in sys.argv else 16", TIGHT),
+        ("def tight(): return '--tight' in sys.argv\npkg.CUT = 16 + 16 * tight()", TIGHT),
         ("pkg.CUT = 16", "mine.pkg.CUT = 32"),
     ],
 )
@@ -96,54 +93,6 @@ def test_what_a_jobs_own_import_would_set_otherwise_is_sent(tmp_path, module, sc
 def test_secrets_and_paths_stay_at_home(tmp_path):
     both(tmp_path, "import pkg\nfn = pkg.state\npkg.API_KEY, pkg.CACHE = 'hunter2', '/hunter2'")
     assert b"hunter2" not in (tmp_path / "sent").read_bytes()
-
-
-def test_roots_generators_draw_alike_in_two_jobs_only_if_they_have_seeds(tmp_path):
-    pytest.importorskip("ROOT")
-    script = """\
-import ROOT
-def make(seed): return ROOT.TRandom3(seed)
-seeded = ROOT.TRandom3(), ROOT.TRandom3(42), make(7), ROOT.TRandom2(5)
-unseeded = ROOT.TRandom3(0), make(0), ROOT.TRandom2(0), ROOT.TRandomMT64(0), ROOT.gRandom
-fn = lambda: " ".join(str(one.Rndm()) for one in (*seeded, *unseeded, ROOT.gRandom))
-fn()"""
-    home, first = (printed.split() for printed in both(tmp_path, script))
-    second = python(tmp_path, RUN).split()
-    assert home[:4] == first[:4] == second[:4]
-    assert len({*first[4:], *second[4:]}) == 12
-
-
-@pytest.mark.xfail(reason="4873: only a TRandom3 keeps its seed", raises=AssertionError, strict=True)
-def test_a_computed_seed_holds_in_a_generator_that_was_made_with_none(tmp_path):
-    pytest.importorskip("ROOT")
-    home, job = both(tmp_path, "import ROOT\n(r := ROOT.TRandom2(0)).SetSeed(int('7'))\nfn = lambda: r.Rndm()")
-    assert home == job
-
-
-def test_code_of_cpp_may_draw_from_the_shared_generators(tmp_path):
-    """No word of the function names either."""
-    pytest.importorskip("ROOT")
-    script = """\
-import ROOT
-def fn():
-    (x := ROOT.RooRealVar("x", "", 0, 1)).randomize()
-    return f"{x.getVal()} {getattr(ROOT, 'modnaRg'[::-1]).Uniform()}"
-"""
-    first, second = both(tmp_path, script)[1].split(), python(tmp_path, RUN).split()
-    assert len({*map(float, first + second)}) == 4
-
-
-def test_so_do_the_parts_of_numpys(tmp_path):
-    script = """\
-from numpy.random import PCG64, RandomState, SeedSequence, default_rng
-(old := RandomState()).seed()
-root, bits, kept = SeedSequence(), PCG64(), (SeedSequence(1), PCG64(2), SeedSequence().spawn(1)[0])
-parts = lambda: (*kept, [1, root.entropy], root.spawn(1)[0], bits)
-fn = lambda: " ".join(str(one.random()) for one in (*map(default_rng, parts()), old))"""
-    home, first = (printed.split() for printed in both(tmp_path, script))
-    second = python(tmp_path, RUN).split()
-    assert home[:4] == first[:4] == second[:4]
-    assert len({*first[4:], *second[4:]}) == 6
 
 
 def test_containers_of_cpp_go_to_a_job_and_come_back_whole(tmp_path):
@@ -162,18 +111,6 @@ def test_a_generator_whose_state_root_would_drop_is_refused():
         sending.dumps(pytest.importorskip("ROOT").TRandomMixMax(11))
 
 
-def test_a_shared_generator_of_any_class_is_seeded_anew(tmp_path):
-    pytest.importorskip("ROOT")
-    script = """\
-import ROOT
-from tess import rootrandom
-for kind in ROOT.TRandomMixMax, ROOT.TRandomRanluxpp, ROOT.TRandomMT64, ROOT.TRandom1, ROOT.TRandom3:
-    ROOT.gRandom = kept = kind(1234)
-    for _ in range(2): print(rootrandom.seed_shared()[0].Rndm(), kept.Rndm())"""
-    assert len({number for number in map(float, python(tmp_path, script).split()) if number > 1e-12}) == 20
-
-
-@NO_ARGUMENTS
 def test_a_setting_that_an_import_makes_from_the_arguments_through_a_class_is_sent(tmp_path):
     (tmp_path / "home").mkdir()
     module = "class Options:\n    def __init__(self): self.cut = len(sys.argv)\npkg.CUT = Options().cut"

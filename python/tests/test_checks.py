@@ -25,7 +25,7 @@ FILES = {
     "sf/b.txt": "3",
     "a.dat": "1",
     "b.dat": "1",
-    "tables.sh": "cat *.dat >sf.json; cat sf.json",
+    "tables.sh": "cat *.dat",
     "matplotlibrc": "",
     "lib/weights.py": "W = 2",
     "../tilde/table": "2",
@@ -46,13 +46,15 @@ import numpy as np, tess
 options, after = {}, lambda task: None
 setbufsize = np.setbufsize  # under this name the setting is not sent, and only the checks can tell
 def rare(events): return events.number.to_numpy() == 3456
+def declared(fn):
+    return fn if "reduce" in options else lambda e: (tess.Concat if type(x := fn(e)) is list else tess.Sum)(x)
 def masked(events, value): return float(np.where(rare(events), value, 0).sum())
 """
 TAIL = """
 with warnings.catch_warnings(record=True) as said:
     warnings.simplefilter("always", tess.Unchecked)
     try:
-        after(task := tess.map(fn, "tree", columns="number", **{"entries_per_step": 1000} | options))
+        after(task := tess.map(declared(fn), "tree", columns="number", **{"entries_per_step": 1000} | options))
         print("gave", task.result(300), *(warning.message for warning in said if warning.category is tess.Unchecked))
     except tess.Error as error:
         print("refused:", error)
@@ -78,11 +80,11 @@ CASES = {
     "another program": lacks("subprocess.call(['test', '-e', 'sf.json'])", "sf.json"),
     "another program's listing": lacks("'a.dat' in subprocess.getoutput('ls')", "home/a.dat"),
     "a shell's pattern": lacks("subprocess.getoutput('cat *.dat')[1:]", "b.dat", "options = dict(send='a.dat')"),
-    "a search": lacks("subprocess.check_output(['find', '.', '-name', 'sf.*'])", "sf.json"),
+    "a search": lacks("subprocess.check_output(['find', '.', '-name', 'sf.*'])", "a.dat"),
     "stars that list nothing, or only what was sent": gives(
-        "int(subprocess.getoutput('echo $((2 * 3))')) + int(subprocess.getoutput('cat a.* | tr \\'*\\' 0'))",
-        7,
-        "options = dict(send='a.dat')",
+        "int(subprocess.getoutput('echo $((2 * 3))')) + int(subprocess.getoutput('cat sf/a.* | tr \\'*\\' 0'))",
+        8,
+        "options = dict(send='sf')",
     ),
     "the home folder": lacks("os.path.exists(os.path.expanduser('~/table'))", "tilde/table"),
     "a part of a pattern": lacks("glob.glob('*.dat')[1:]", "b.dat", "options = dict(send='a.dat')"),
@@ -171,20 +173,25 @@ CASES = {
     ),
     "a value that each process has for itself": (
         "def fn(events):\n    variables = len(str(os.environ | {'TMPDIR': ''}))\n    return len(events)",
-        UNCHECKED + ".*the machine or the time: .* variables add up",
+        "^gave 3800$",
+    ),
+    "a time taken": (
+        "def fn(events):\n    began = time.perf_counter()\n"
+        "    return {'n': len(events), 's': time.perf_counter() - began}",
+        r"^gave {'n': 3800, 's': \S+}$",
+    ),
+    "a variable that the session has": (
+        "os.environ['YEAR'] = '2018'\nfn = lambda events: masked(events, rare(events) * int(os.getenv('YEAR', 0)))",
+        "lacks the variable YEAR, which .* put it in env=",
     ),
     "the name of the host": (
         f"def fn(events):\n    host = 'node' if {IS_JOB} else 'desk'\n"
         "    return {'hosts': {host}, host: len(events)}",
-        r"'node': 3800} the result of task \d+ is unchecked: .*the machine or the time",
+        r"'node': 3800}$",
     ),
     "a setting in a text, beside the name of the host": (
         f"setbufsize(16)\nfn = lambda events: [str({IS_JOB}), str(np.getbufsize())]",
         DIFFERS,
-    ),
-    "a seed that may be None": (
-        "def make(seed=None): return np.random.default_rng(seed)\nRNG = make()\nfn = lambda events: RNG.random()",
-        r"^gave \S+ .*is taken to have no seed",
     ),
     "a histogram's edges": (
         "fn = lambda events: dict(zip(('counts', 'edges'), np.histogram(events.number.to_numpy(), 4, (0, 4000))))",
@@ -215,16 +222,15 @@ CASES = {
         "setbufsize(8176)\nfn = lambda events: np.getbufsize()\nimport tess.witness\ntess.witness.machine = str",
         DIFFERS,
     ),
-    "shared generators": ("fn = lambda events: np.random.random() + random.random()", r"^gave \S+$"),
-    "a generator with no seed": ("RNG = np.random.default_rng()\nfn = lambda e: RNG.random()", UNCHECKED + ".*another"),
-    "one that nearly always gives the same": (
-        f"fn = lambda events: np.random.default_rng().integers(1) + {IS_JOB}",
-        UNCHECKED + ".*another answer",
+    "a generator with no seed": (f"fn = lambda events: np.random.default_rng().integers(1) + {IS_JOB}", "^gave 5$"),
+    "a function that raises at home": (
+        f"fn, options = lambda events: 1 / {IS_JOB}, dict(check=60)",
+        UNCHECKED + ".*ZeroDivisionError",
     ),
-    "a function that raises at home": (f"fn = lambda events: 1 / {IS_JOB}", UNCHECKED + ".*ZeroDivisionError"),
+    "a function that never ends at home": (f"fn = lambda events: time.sleep(0 if {IS_JOB} else 1e6) or 1", "^gave 5$"),
     "writes": (
         "def fn(events):\n    open('a.dat', 'w').write('7'), os.system('echo 1 > new')\n"
-        "    return int(open('a.dat').read())\n"
+        "    return (int(open('a.dat').read()), os.remove('a.dat'), os.remove('new'))[0]\n"
         "after = lambda task: print(task.result(), open('a.dat').read(), os.path.exists('new'))",
         "^35 1 False\ngave 35$",
     ),
@@ -246,9 +252,9 @@ CASES = {
     "all of the working folder": gives("len(os.listdir()) > 9", 1, "options = dict(send='.')"),
     "a reduce of the user's": ("fn, options = len, dict(reduce=lambda a, b: a + b, chunk_size=100)", "^gave 3800$"),
     "a helper in another Python": gives(
-        "subprocess.call([sys.executable, 'deep/er/beside.py']) + 1", 1, "options = dict(send='deep/er/beside.py')"
+        "subprocess.call([sys.executable, 'deep/er/beside.py']) + 1", 1, "options = dict(send='deep/er')"
     ),
-    "no tracer": ("fn, options = len, dict(env={'TESS_TRACE': '0'})", UNCHECKED + ".* does not trace names"),
+    "no tracer": ("fn, options = len, dict(env={'TESS_TRACE': '0'})", "^refused: a Python function must be traced"),
     "a histogram that is used again": (
         "H = np.zeros(4, int)\ndef fn(events):\n"
         "    H[:] = np.bincount(events.number.to_numpy() // 100 % 4, minlength=4)\n"
@@ -256,17 +262,13 @@ CASES = {
         r"^gave \[1000 1000  900  900\]$",
     ),
     "an array for each event": (
-        "fn = lambda events: {'x': events.number.to_numpy()[::2]}\noptions = dict(entries_per_step=100)",
-        r"the default reduce cannot join result\['x'\], an array whose shape follows the range's",
+        "fn = lambda events: {'x': events.number.to_numpy()[::2]}",
+        r"cannot join result\['x'\], an array whose shape or labels differ",
     ),
     "as many bins as events": (
         "fn = lambda events: np.histogram(events.number.to_numpy(), 100, (0, 100))[0]\n"
         "options = dict(entries_per_step=100)",
         r"^gave \[1 1 1 ",
-    ),
-    "a tuple": (
-        "fn = lambda events: np.histogram(events.number.to_numpy())",
-        r"entries \d+ to \d+: .* a tuple: return a",
     ),
     "an error's hint": (
         "def fn(events): return open('sf.json')",
@@ -283,20 +285,6 @@ CASES = {
         for method in ("fork", "spawn")
     },
 }
-# These count ranges, which the default reduce would refuse.
-for counting in (
-    "a file that comes later",
-    "an event more on another processor",
-    "one that nearly always gives the same",
-    "a function that raises at home",
-    "writes",
-    "a file that is open at home",
-    "a sent file that is edited afterwards",
-    "a cut that is changed afterwards",
-    "a pool that is started by fork",
-    "a pool that is started by spawn",
-):
-    CASES[counting] = CASES[counting][0] + "\noptions['reduce'] = lambda a, b: a + b", CASES[counting][1]
 CASES |= {
     "the order of a set that only a rare event shows": (
         "from zlib import crc32\n"
@@ -315,24 +303,22 @@ CASES["a plain setting that only a rare event shows, in a sum of all"] = (
 )
 READS = "def fn(events): return masked(events, len(subprocess.getoutput('sh tables.sh')) * rare(events))\n"
 CASES |= {
-    "a script's pattern": (READS + "options = dict(send=['tables.sh', 'a.dat'])", "b.dat, which the function reads"),
-    "that without a tracer": (
-        READS + "options = dict(send=['tables.sh', 'a.dat'], env={'TESS_TRACE': '0'})",
-        "b.dat, which the function reads",
+    "a script's pattern": (READS + "options = dict(send=['tables.sh', 'a.dat'])", "cannot see .*/b.dat"),
+    "a script's pattern in a folder that was sent whole": (READS + "options = dict(send='.')", "^gave 2.0$"),
+    "a listing of the working folder that no command shows": lacks(
+        "'a.dat' in subprocess.getoutput('eval ls')", "a.dat"
     ),
-    "a script's pattern whose files are all sent": (
-        READS + "options = dict(send=['tables.sh', 'a.dat', 'b.dat'])",
-        "^gave 2.0$",
+    "a listing by compiled code, after an import's": lacks(
+        "importlib.util.find_spec('no_such') or "
+        "ctypes.CDLL(None).glob(b'*.dat', 0, None, ctypes.create_string_buffer(256)) + 1",
+        r"\S+",
+        "import importlib.util\noptions = dict(send='a.dat')",
     ),
 }
 STILL_OPEN = {
     "a setting that only a rare event shows, in a sum of all": (
         "setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 1).sum())",
         "refused|^gave 3815.0$",
-    ),
-    "a listing of the working folder that no command shows": (
-        "fn = lambda events: masked(events, ('a.dat' in subprocess.getoutput('eval ls')) * rare(events))",
-        "refused|^gave 1.0$",
     ),
 }
 CASES |= STILL_OPEN
@@ -373,18 +359,15 @@ def sessions(request, grid, tmp_path_factory):
 def test_a_session(request, sessions, name):
     if name in STILL_OPEN:
         assert sessions[name].result().startswith(("gave", "refused"))
-        request.applymarker(
-            pytest.mark.xfail(reason="1336, 2062, 2065: no range that is repeated shows it", strict=True)
-        )
+        request.applymarker(pytest.mark.xfail(reason="2062: no range that is repeated shows it", strict=True))
     assert re.search(CASES[name][1], printed := sessions[name].result()), printed
 
 
 @pytest.mark.usefixtures("grid")
-def test_another_session_still_checks_files_and_says_what_it_cannot(tmp_path):
-    script = "import os, tess\nprint(tess.map(lambda e: len(e) + os.path.exists('a'), 'tree').id)"
+def test_another_session_still_checks_files(tmp_path):
+    script = "import os, tess\nprint(tess.map(lambda e: tess.Sum(len(e) + os.path.exists('a')), 'tree').id)"
     task = tess.MapTask(int(subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path)))
-    with pytest.warns(tess.Unchecked, match="only the session that called"):
-        assert task.result() == 3800
+    assert task.result() == 3800
     (tmp_path / "a").touch()
     with pytest.raises(tess.TaskFailed, match=f"cannot see {tmp_path}/a"):
         task.result()
@@ -393,7 +376,7 @@ def test_another_session_still_checks_files_and_says_what_it_cannot(tmp_path):
 
 @pytest.mark.usefixtures("grid")
 def test_a_retry_does_not_take_a_module_that_it_would_not_run(tmp_path):
-    (tmp_path / "ana.py").write_text("def fn(events): return len(events) * int(open('gain.txt').read())")
+    (tmp_path / "ana.py").write_text("import tess\nfn = lambda e: tess.Sum(len(e) * int(open('gain.txt').read()))")
     script = "import ana, tess\nprint(tess.map(ana.fn, 'tree', send='ana.py').id)"
     task = tess.MapTask(int(subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path)))
     with pytest.raises(tess.TaskFailed, match=r"gain\.txt"):
@@ -464,7 +447,7 @@ class Tally:
     ],
 )
 def test_answers_are_compared_with_room_for_rounding(theirs, ours, said):
-    found = comparing.difference(comparing.flatten(theirs), comparing.flatten(ours))
+    found = min(comparing.differing(comparing.flatten(theirs), comparing.flatten(ours)).values(), default=None)
     assert found is None if said is None else said in found
 
 

@@ -8,6 +8,7 @@ import sys
 import numpy as np
 import pytest
 import uproot
+from conftest import count
 
 import tess
 
@@ -43,7 +44,7 @@ def test_one_map_covers_data_simulation_and_variations():
     def fill(events, chunk):
         weight = events.genWeight if "genWeight" in events.fields else np.ones(len(events))
         told = chunk.dataset, chunk.meta["kind"], chunk.path, chunk.first, chunk.last
-        return {"sum": int(np.sum(weight)) * int(chunk.labels["scale"]), "told": [told]}
+        return {"sum": tess.Sum(int(np.sum(weight)) * int(chunk.labels["scale"])), "told": tess.Concat([told])}
 
     task = tess.map(
         fill, ["real", "simulated"], columns="x", optional="genWeight", each={"scale": [1, 2]}, chunk_size=250
@@ -61,12 +62,12 @@ def test_one_map_covers_data_simulation_and_variations():
 
 def test_an_optional_column_that_no_file_has_is_named():
     with pytest.warns(UserWarning, match="has the optional genweight$"):
-        tess.map(len, "simulated", columns="x", optional=["genweight", "gen*"]).result()
+        tess.map(count, "simulated", columns="x", optional=["genweight", "gen*"]).result()
 
 
 def test_seeds_differ_and_the_witness_has_the_same():
     def draw(events, *, chunk):
-        return {"seeds": [chunk.seed], "sum": np.random.RandomState(chunk.seed).random(len(events)).sum()}
+        return {"seeds": {chunk.seed}, "sum": tess.Sum(np.random.RandomState(chunk.seed).random(len(events)).sum())}
 
     tasks = [tess.map(draw, "real", chunk_size=30, entries_per_step=100) for _ in range(2)]
     assert len({seed for task in tasks for seed in task.result()["seeds"]}) == 40
@@ -93,24 +94,26 @@ def test_a_model_and_friends_from_tasks():
             return json.load(file)
 
     def apply(events, chunk):
-        return (events.x * load(chunk.inputs["model"]) + events.nn.x).tolist()
+        return tess.Concat((events.x * load(chunk.inputs["model"]) + events.nn.x).tolist())
 
     model, friend = tess.submit(["sh", "-c", "echo 3 > model.json"]), {"nn": scores()}
     task = tess.map(apply, "real", columns=["x", "nn.x"], with_={"model": model}, friend=friend, entries_per_step=70)
-    alone = tess.map(lambda events: events.tolist(), "real", columns="nn.y", friend=friend, files_per_job=1)
+    alone = tess.map(
+        lambda events: tess.Concat(events.tolist()), "real", columns="nn.y", friend=friend, files_per_job=1
+    )
     assert task.result() == [2 * x for x in (*range(300), *range(2000, 2200))]
     assert alone.result() == [{"nn": {"y": x}} for x in (*range(300), *range(2000, 2200))]
 
 
 def test_a_friend_with_other_entries_fails_by_name():
     with pytest.raises(tess.TaskFailed, match=r"scores.root cannot be the friend of real/0.root .* 299 entries"):
-        tess.map(len, "real", friend={"nn": scores(lost=1)}, files_per_job=1, max_jobs=1).result()
+        tess.map(count, "real", friend={"nn": scores(lost=1)}, files_per_job=1, max_jobs=1).result()
 
 
 def test_reuse_follows_the_model_and_the_metadata():
     def weigh(events, chunk):
         with open(chunk.inputs["model"]) as file:
-            return len(events) * int(chunk.meta["xsec"]) * int(file.read())
+            return tess.Sum(len(events) * int(chunk.meta["xsec"]) * int(file.read()))
 
     def run(model, xsec):
         subprocess.run(["tess", "dataset", "add", "weighed", "simulated", f"--meta=xsec={xsec}"], check=True)

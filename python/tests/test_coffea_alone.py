@@ -11,7 +11,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-import tess
+import tess.mapping
+from tess.anew import Mould
 
 RANGES = {"tt": [(0, 10), (10, 30), (30, 60)], "empty": []}
 
@@ -41,23 +42,27 @@ def run(monkeypatch):
 
 class Keeping:
     def __init__(self):
-        self.output, self.model, self.dice = collections.Counter(), threading.Lock(), np.random.default_rng()
+        self.output, self.model = collections.Counter(), threading.Lock()
 
     def process(self, events):
         with self.model:
-            self.output.update({"events": len(events), self.dice.random(): 1})
+            self.output.update({"events": len(events)})
         return self.output
 
 
-def test_each_chunk_has_a_new_processor_and_new_random_numbers(run):
-    out = run(Keeping(), "tt")
-    assert out.pop("events") == 60 and list(out.values()) == [1, 1, 1]
+def test_each_chunk_has_a_new_processor(run):
+    assert run(Keeping(), "tt") == {"events": 60}
+
+
+def test_a_processors_copies_share_its_generator_so_that_a_draw_shows():
+    bits = np.random.PCG64(1)
+    assert Mould(SimpleNamespace(dice=np.random.Generator(bits))).copy().dice.bit_generator is bits
 
 
 @pytest.mark.usefixtures("grid")
 def test_a_job_calls_a_function_that_asks_for_it_for_an_empty_file():
-    fn = functools.partial(lambda _events, chunk: {chunk.path: chunk.last - chunk.first})
-    vars(fn)[tess.parcel.TAKES_EMPTY_FILES] = True
+    fn = functools.partial(lambda _events, chunk: {chunk.path: tess.Sum(chunk.last - chunk.first)})
+    vars(fn)[tess.parcel.READS] = lambda _url: []
     assert tess.map(fn, "tree", columns=[], check=False).result()["tree/part 1.root"] == 0
 
 

@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+from conftest import count
 
 import tess
 
@@ -18,9 +19,9 @@ def test_a_task_is_delivered_and_exported(grid):
 
 def test_map_delivers_its_joined_result(grid):
     with pytest.raises(tess.UsageError, match="no destination"):
-        tess.map(len, "tree", deliver="tape:count")
+        tess.map(count, "tree", deliver="tape:count")
     with pytest.warns(match="expires in 30 days"):
-        task = tess.map(len, "tree", files_per_job=1, deliver="disk:count", keep="30d")
+        task = tess.map(count, "tree", files_per_job=1, deliver="disk:count", keep="30d")
     assert task.result() == 3800
     manifest = json.loads(Path(f"{grid}-disk/count/manifest.json").read_text())
     assert (manifest["task"], len(manifest["jobs"]), manifest["complete"]) == (task.final_id, 1, True)

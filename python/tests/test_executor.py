@@ -1,3 +1,4 @@
+import collections
 import concurrent.futures
 import json
 import os
@@ -12,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import tess
+import tess.executor
 from tess.command import run
 
 pytestmark = pytest.mark.usefixtures("grid")
@@ -124,17 +125,6 @@ def test_a_misspelt_input_fails_only_its_own_call(archive):
     assert [future.result() for future in futures.values()] == [(archive / name).stat().st_size for name in futures]
 
 
-def test_without_a_tracer_a_lack_is_refused_and_the_rest_is_unchecked(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    Path("cut.txt").write_text("25")
-    with tess.Executor(env={"TESS_TRACE": "0"}) as grid:
-        lacking, sound = grid.submit(os.path.exists, "cut.txt"), grid.submit(os.path.exists, "none.txt")
-    with pytest.raises(tess.TaskFailed, match=r"cut\.txt.*send="):
-        lacking.result()
-    with pytest.warns(tess.Unchecked, match="does not trace"):
-        assert sound.result() is False
-
-
 def test_an_interrupt_of_the_session_does_not_reach_a_batchs_commands(tmp_path, monkeypatch):
     script = f'#!/bin/sh\ncut -d" " -f5 /proc/self/stat >>{tmp_path}/groups\nexec {tess.command.program()} "$@"'
     (noting := tmp_path / "tess").write_text(script)
@@ -165,15 +155,14 @@ def test_a_childs_copy_of_a_calls_memory_does_not_count_against_its_check(monkey
         return getattr(json, "unsent", held[0])
 
     monkeypatch.setitem(vars(json), "unsent", 25)
-    monkeypatch.setattr("tess.rehearsal._MOST_SECONDS", 600)
-    with tess.Executor(memory="1GB") as grid, pytest.raises(tess.TaskFailed, match="and 25 here"):
+    with tess.Executor(memory="1GB", check=600) as grid, pytest.raises(tess.TaskFailed, match="and 25 here"):
         grid.submit(large).result()
 
 
 def test_a_call_that_draws_is_judged_only_if_it_seeds_itself(monkeypatch):
     monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
     with tess.Executor() as grid:
-        free = grid.submit(lambda: int(random.random()) + getattr(json, "unsent", 0))
+        free = grid.submit(lambda: int(np.random.default_rng().random()) + getattr(json, "unsent", 0))
         seeded = grid.submit(lambda: random.seed(1) or random.random() + getattr(json, "unsent", 0))
     assert free.result() == 0 and "than here" in str(seeded.exception())
 
@@ -192,18 +181,23 @@ def test_each_function_in_one_wrapper_is_judged_by_itself_and_not_by_its_time(mo
 
 def test_a_call_may_differ_at_home_for_other_reasons_and_writes_nothing_there(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    functions = os.getpid, os.getcwd, time.time, lambda: len(os.environ), lambda: Path("new").write_text("x")
+    functions = (
+        os.getpid,
+        os.getcwd,
+        time.time,
+        lambda: len(os.environ),
+        lambda: (Path("new").write_text("x"), os.remove("new")),
+    )
     with tess.Executor() as grid:
         futures = [grid.submit(fn) for fn in (*functions, lambda: [ord(letter) for letter in set("abcdefgh")])]
     assert all(future.result() for future in futures) and not os.listdir()
 
 
-@pytest.mark.xfail(reason="3324: a call with inputs is not repeated at home", raises=AssertionError, strict=True)
 def test_a_call_on_a_file_does_not_lack_a_setting_that_no_source_shows(monkeypatch):
     monkeypatch.setitem(vars(json), "unsent", 25)
     with tess.Executor() as grid:
         future = grid.submit_on(lambda _: getattr(json, "unsent", 0), "tree/part 0.root")
-    assert future.exception() or future.result() == 25
+    assert "0 in the job, and 25 here" in str(future.exception())
 
 
 def test_a_call_on_a_file_does_not_lack_a_packages_setting_in_silence(monkeypatch):
@@ -211,21 +205,6 @@ def test_a_call_on_a_file_does_not_lack_a_packages_setting_in_silence(monkeypatc
     with tess.Executor() as grid:
         future = grid.submit_on(lambda _: getattr(json, "cut", 0), "tree/part 0.root")
     assert future.result() == 25
-
-
-def test_without_a_tracer_a_file_that_another_program_reads_here_is_missed(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    Path("cut.txt").write_text("25")
-    with tess.Executor(env={"TESS_TRACE": "0"}) as grid, pytest.raises(tess.TaskFailed, match=r"cut\.txt.*send="):
-        grid.submit(os.system, "cat cut.txt").result()
-
-
-@pytest.mark.xfail(reason="3318: only a tracer sees what compiled code misses", raises=tess.Unchecked, strict=True)
-def test_without_a_tracer_a_lack_of_compiled_code_is_refused(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    Path("cut.txt").write_text("25")
-    with tess.Executor(env={"TESS_TRACE": "0"}) as grid, pytest.raises(tess.TaskFailed):
-        grid.submit_on(lambda _: os.system("test -e cut.txt"), "tree/part 0.root").result()
 
 
 def test_a_command_fails_even_in_a_session_that_ignores_its_children():
@@ -236,42 +215,6 @@ def test_a_command_fails_even_in_a_session_that_ignores_its_children():
             run("submit", "--no-such-flag")
     finally:
         signal.signal(signal.SIGCHLD, earlier)
-
-
-def test_a_spawned_generator_keeps_its_stream_in_the_first_call_that_gets_it():
-    streams = np.random.default_rng().spawn(2)
-    with tess.Executor() as grid:
-        got = list(grid.map(lambda stream: stream.random(), [*streams, *streams]))
-    assert got[:2] == [stream.random() for stream in streams] and len(set(got)) == 4
-
-
-@pytest.mark.xfail(reason="4801: one that is no argument may be shared by all jobs", raises=AssertionError, strict=True)
-def test_a_spawned_generator_that_a_call_picks_keeps_its_stream():
-    streams = np.random.default_rng().spawn(2)
-    with tess.Executor() as grid:
-        got = grid.submit(lambda i: streams[i].random(), 1).result()
-    assert got == streams[1].random()
-
-
-def test_a_result_may_not_name_a_file_that_the_call_wrote_if_an_older_one_is_here(tmp_path, monkeypatch):
-    def write(name, named):
-        Path(name).write_text("new")
-        return {"files": [named]}
-
-    monkeypatch.chdir(tmp_path)
-    for name in ("old", "sent"):
-        Path(name).write_text("old")
-    with tess.Executor(send="sent") as grid:
-        stale, *sound = (grid.submit(write, *pair) for pair in (("old", Path("old")), ("new", "new"), ("old", "sent")))
-    assert "does not come home" in str(stale.exception())
-    assert [future.result()["files"] for future in sound] == [["new"], ["sent"]]
-
-
-@pytest.mark.xfail(reason="4805: it cannot be told from a scratch file", raises=AssertionError, strict=True)
-def test_a_file_that_a_call_writes_is_not_dropped_in_silence(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    with tess.Executor() as grid:
-        assert grid.submit(Path("yield").write_text, "70").exception() or Path("yield").exists()
 
 
 def test_a_call_may_spawn_workers_for_a_function_of_its_script(tmp_path):
@@ -290,7 +233,7 @@ if __name__ == "__main__":
 
 def test_a_function_that_reads_the_arguments_has_the_sessions(monkeypatch):
     monkeypatch.setattr(sys, "argv", ["scan.py", "25", "{first}"])
-    mapped = tess.map(lambda events: {tuple(sys.argv[1:]): len(events)}, "tree", entries_per_step=1000)
+    mapped = tess.map(lambda events: {tuple(sys.argv[1:]): tess.Sum(len(events))}, "tree", entries_per_step=1000)
     with tess.Executor() as grid:
         assert grid.submit(lambda: sys.argv[1:]).result() == ["25", "{first}"]
     assert mapped.result() == {("25", "{first}"): 3800}
@@ -303,25 +246,17 @@ def test_a_call_does_not_lack_a_variable_in_silence(monkeypatch):
     monkeypatch.setenv("CUT", "30")
     with tess.Executor() as grid, tess.Executor(env={"CUT": "25"}) as told:
         lacking, sound = grid.submit(cut), told.submit(cut)
-    assert "25 in the job, and 30 here" in str(lacking.exception()) and sound.result() == 25
+    assert "lacks the variable CUT" in str(lacking.exception()) and sound.result() == 25
 
 
-def test_a_call_with_an_unseeded_generator_is_judged_unless_it_draws(monkeypatch):
-    monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
-    rng, gauss = np.random.default_rng(), random.gauss
+def test_a_job_makes_as_many_calls_as_chunksize_says():
     with tess.Executor() as grid:
-        drawing = grid.submit(lambda: int(rng.random()) + getattr(json, "unsent", 0))
-        idle = grid.submit(lambda smear=False: getattr(json, "unsent", 0) + (smear and rng.random() + gauss()))
-    assert drawing.result() == 0 and "than here" in str(idle.exception())
-
-
-@pytest.mark.xfail(reason="4963: a generator that is only copied seems unused", raises=tess.TaskFailed, strict=True)
-def test_a_call_that_draws_from_a_jump_of_an_unseeded_generator_is_not_judged(monkeypatch):
-    monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
-    rng = np.random.default_rng()
-
-    def toy():
-        return int(np.random.Generator(rng.bit_generator.jumped()).random()) + getattr(json, "unsent", 0)
-
-    with tess.Executor() as grid:
-        assert grid.submit(toy).result() == 0
+        got = list(
+            grid.map(
+                lambda a, b: (a + b, tuple(map(os.getenv, ["TESS_TASK", "TESS_JOB"]))), range(5), range(9), chunksize=2
+            )
+        )
+        with pytest.raises(tess.UsageError, match="chunksize"):
+            grid.map(abs, [1], chunksize=0)
+    assert [total for total, _ in got] == [0, 2, 4, 6, 8]
+    assert list(collections.Counter(job for _, job in got).values()) == [2, 2, 1]

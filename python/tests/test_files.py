@@ -32,10 +32,10 @@ LACK_NOTHING = [
     "ctypes.CDLL(None).access(b'$ORIGIN/../lib', 0)",
     "os.path.exists('other.json'), glob.glob('*.csv'), os.path.exists('[ab].dat')",
     "os.path.exists('/dev/nvidia9'), os.path.exists(sys.prefix + '/none')",
-    "(os.path.exists('sf.json') or True) and open('sf.json', 'w').write('1')",
-    "(os.path.exists('sf.json') or True) and os.system('echo 1 > sf.json')",
+    "(os.path.exists('sf.json') or True) and open('sf.json', 'w').write('1'), os.remove('sf.json')",
+    "(os.path.exists('sf.json') or True) and os.system('echo 1 > sf.json; rm sf.json')",
     "os.mkdir('in'), os.chdir('in'), os.path.exists('sf.json'), os.chdir('..'), shutil.rmtree('in')",
-    "os.makedirs(mine.here() + '/out', exist_ok=True), open(mine.here() + '/out/t', 'w').write('1')",
+    "os.makedirs(mine.here() + '/out', exist_ok=True), open('out/t', 'w').write('1'), os.remove('out/t')",
     "(t := threading.Thread(target=lambda: 1 / 0)).start(), t.join()",
     "open('sf/a.txt' if os.path.isdir('sf') and os.path.exists('sf/a.txt') else 'a.txt').read()",
 ]

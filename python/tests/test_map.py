@@ -1,7 +1,6 @@
 import contextlib
 import json
 import os
-import pickle
 import re
 import shutil
 import signal
@@ -17,7 +16,7 @@ import awkward as ak
 import numpy as np
 import pytest
 import uproot
-from conftest import SIZES
+from conftest import SIZES, count
 
 import tess
 
@@ -26,7 +25,7 @@ EVERY = list(range(sum(SIZES)))
 
 
 def numbers(events):
-    return events.number.tolist()
+    return tess.Concat(events.number.tolist())
 
 
 @pytest.mark.parametrize("dataset", ["tree", "rntuple"])
@@ -36,7 +35,7 @@ def test_every_entry_comes_once_and_in_order(dataset, options):
 
 
 def test_fixed_ranges():
-    task = tess.map(lambda events: [len(events)], "tree", entries_per_step=900)
+    task = tess.map(lambda events: tess.Concat([len(events)]), "tree", entries_per_step=900)
     assert task.result() == [900, 100, 900, 900, 700, 300]
     assert tess.MapTask(task.id, task.reduce_id).result() == task.result()
 
@@ -61,7 +60,7 @@ def test_own_classes_and_reduce():
 
 
 def test_only_the_columns_named_are_fetched(archive):
-    task = tess.map(len, "wide", columns=["x3"], entries_per_step=100_000)
+    task = tess.map(count, "wide", columns=["x3"], entries_per_step=100_000)
     assert task.result() == 100_000
     assert re.search(r"Columns:? +x3\n", subprocess.check_output(["tess", "show", str(task.id)], text=True))
     attempts = json.loads(subprocess.check_output(["tess", "show", "--json", str(task.id)]))["jobs"][0]["attempts"]
@@ -76,7 +75,7 @@ def test_an_exception_comes_back_with_its_traceback_and_file():
     def picky(events):
         if ak.any(events.number == 2000):
             raise ValueError("too\nround")
-        return 0
+        return tess.Sum(0)
 
     with pytest.raises(tess.TaskFailed, match="ValueError: too") as failure:
         tess.map(picky, "tree").result()
@@ -92,12 +91,12 @@ def test_an_exception_comes_back_with_its_traceback_and_file():
         ({"dataset": "tree", "tree": "events"}, "it has no events, only Events"),
         ({"dataset": "tree", "columns": ["number", "Muon_*"]}, r"has no column Muon_\*"),
         ({"dataset": "broken"}, "broken/b.root.*not a ROOT file"),
-        ({"dataset": "tree", "reduce": lambda a, b: 1 / 0, "entries_per_step": 900}, "ZeroDivisionError"),
+        ({"fn": len, "dataset": "tree", "reduce": lambda a, b: 1 / 0, "entries_per_step": 900}, "ZeroDivisionError"),
     ],
 )
 def test_failures_name_their_cause(arguments, message):
     with pytest.raises(tess.TaskFailed, match=message):
-        tess.map(len, **arguments).result()
+        tess.map(**{"fn": count} | arguments).result()
 
 
 def test_refusals():
@@ -105,12 +104,12 @@ def test_refusals():
     with pytest.raises(tess.UsageError, match="cannot be sent"):
         tess.map(lambda events: lock, "tree")
     with pytest.raises(tess.Error, match="nowhere"):
-        tess.map(len, "nowhere")
+        tess.map(count, "nowhere")
 
 
 def test_a_bad_file_is_left_out_only_when_asked():
     with pytest.warns(UserWarning, match=r"not complete(?s:.*)broken/b.root"):
-        assert tess.map(len, "broken", skip_failed=1).result() == 100
+        assert tess.map(count, "broken", skip_failed=1).result() == 100
 
 
 def test_the_same_key_gives_the_same_task():
@@ -121,7 +120,7 @@ def test_the_same_key_gives_the_same_task():
 def test_a_script_sends_its_own_modules(tmp_path):
     (tmp_path / "cuts.py").write_text("def odd(events): return events[events.number % 2 == 1]\n")
     (tmp_path / "main.py").write_text(
-        "import cuts, tess\nprint(tess.map(lambda e: len(cuts.odd(e)), 'tree').result())\n"
+        "import cuts, tess\nprint(tess.map(lambda e: tess.Sum(len(cuts.odd(e))), 'tree').result())\n"
     )
     assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, text=True) == f"{len(EVERY) // 2}\n"
 
@@ -177,10 +176,10 @@ def test_software_supplies_the_interpreter_and_its_packages(tmp_path):
     def scaled(events):
         import only_there
 
-        return only_there.FACTOR * len(events)
+        return tess.Sum(only_there.FACTOR * len(events))
 
     with pytest.warns(tess.Unchecked, match="only_there"):
-        assert tess.map(scaled, dataset="tree", software="mine", files_per_job=2).result() == 2 * len(EVERY)
+        assert tess.map(scaled, dataset="tree", software="mine", files_per_job=2, check=60).result() == 2 * len(EVERY)
 
 
 def test_a_scan_of_a_global_gives_each_value_its_own_result(tmp_path):
@@ -210,7 +209,7 @@ def test_an_empty_list_of_datasets_is_refused():
 
 
 def test_one_jobs_share_is_never_the_result():
-    task = tess.map(len, "tree", files_per_job=2)
+    task = tess.map(count, "tree", files_per_job=2)
     assert tess.MapTask(task.reduce_id).result(check=False) == len(EVERY)
     with pytest.raises(tess.Error, match="share"):
         tess.MapTask(task.id).result()
@@ -219,7 +218,7 @@ def test_one_jobs_share_is_never_the_result():
 @pytest.mark.parametrize("size", [-1, 0, 2.5, True])
 def test_a_chunk_has_entries(size):
     with pytest.raises(tess.UsageError, match="chunk_size"):
-        tess.map(len, "tree", chunk_size=size)
+        tess.map(count, "tree", chunk_size=size)
 
 
 def test_a_tree_that_readers_would_open_differently_must_be_named(archive):
@@ -228,36 +227,28 @@ def test_a_tree_that_readers_would_open_differently_must_be_named(archive):
             file.mktree("Events", {"x": "int64"}).extend({"x": np.arange(entries)})
     subprocess.run(["tess", "dataset", "add", "twice", "twice.root"], check=True)
     with pytest.raises(tess.TaskFailed, match="ROOT would open cycle 1 of Events and uproot cycle 2"):
-        tess.map(len, "twice").result()
-    assert tess.map(len, "twice", tree="Events;2").result() == 3
+        tess.map(count, "twice").result()
+    assert tess.map(count, "twice", tree="Events;2").result() == 3
     (archive / "twice.root").unlink()  # each of the archive's entries is a folder for the next grid
 
 
 @pytest.mark.usefixtures("grid")
 @pytest.mark.parametrize("is_in_place", [False, True])
-def test_a_function_that_changes_its_events_is_tried_on_those_of_the_file(is_in_place):
-    def count(events):
+def test_a_function_that_changes_its_events_is_repeated_on_those_of_the_file(is_in_place):
+    def hundreds(events):
         if is_in_place:
             events.number.to_numpy()[:] //= 100
         else:
             events["number"] = events.number // 100
-        return np.count_nonzero(events.number.to_numpy() % 100 > 0)
+        return tess.Sum(np.count_nonzero(events.number.to_numpy() % 100 > 0))
 
-    sound, share = (tess.map(fn, "tree") for fn in (count, lambda events: count(events) / len(events)))
-    assert sound.result() == 3700
-    with pytest.raises(tess.TaskFailed, match="not a sum"):
-        share.result()
+    assert tess.map(hundreds, "tree", check=60).result() == 3700
 
 
 @pytest.mark.usefixtures("grid")
-def test_a_column_may_be_optional(request, archive):
+def test_a_column_may_be_optional(archive):
     (path := archive / "optional/a.root").parent.mkdir()
     with uproot.recreate(path) as file:
         file.mkrntuple("Events", ak.Array({"x": [1.5, None, 2.0]}))
     subprocess.run(["tess", "dataset", "add", "optional", "optional/"], check=True)
-    try:
-        pickle.dumps(uproot.open(path)["Events"].arrays())
-    except TypeError:  # with some releases of awkward and numpy
-        reason = "4962: a job pickles a range to send it home"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=tess.TaskFailed, strict=True))
-    assert tess.map(len, "optional").result() == 3
+    assert tess.map(count, "optional").result() == 3

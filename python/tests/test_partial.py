@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import pytest
+from conftest import count
 
 import tess
 
@@ -15,11 +16,11 @@ ALL = 3800
 
 def slowly(events):
     time.sleep(len(events) / 150)
-    return events.number.tolist()
+    return tess.Concat(events.number.tolist())
 
 
 def numbers(events):
-    return events.number.tolist()
+    return tess.Concat(events.number.tolist())
 
 
 def test_partial_results_have_no_entry_twice_while_a_pilot_is_killed(own_grid):
@@ -57,7 +58,7 @@ def test_a_task_that_has_not_begun_has_no_value(grid):
 
 
 def test_a_failed_task_raises(grid):
-    task = tess.map(len, dataset="broken", no_hold=True)
+    task = tess.map(count, dataset="broken", no_hold=True)
     with pytest.raises(tess.TaskFailed):
         task.wait()
     with pytest.raises(tess.TaskFailed, match=r"b\.root"):
@@ -82,7 +83,7 @@ def test_a_sample_is_fixed_and_says_that_it_is_one(grid, tmp_path):
 @pytest.mark.parametrize("sample", ["0%", "101%", 1, "nan", "few", -0.1])
 def test_a_sample_must_be_a_share(grid, sample):
     with pytest.raises(tess.UsageError, match="want a share"):
-        tess.map(len, dataset="tree", sample=sample)
+        tess.map(count, dataset="tree", sample=sample)
 
 
 def test_result_shows_progress(grid, capsys):
@@ -98,7 +99,7 @@ def test_more_datasets_than_slots_all_have_an_early_value(own_grid):
 
     def crawl(events):
         time.sleep(len(events) / 10)
-        return len(events)
+        return count(events)
 
     task, end = tess.map(crawl, dataset=names, columns="number"), time.monotonic() + 120
     while not all(value for value, _ in task.partials().values()):
@@ -121,7 +122,7 @@ def test_a_files_sample_is_the_same_beside_other_files_and_is_warned_of_once(gri
 @pytest.mark.parametrize("files_per_job", [1, 4])
 def test_a_sample_may_have_no_entry_of_some_files_or_of_any(files_per_job):
     some, none = (
-        tess.map(len, name, sample=share, files_per_job=files_per_job)
+        tess.map(count, name, sample=share, files_per_job=files_per_job)
         for name, share in (("tree", "0.04%"), ("wide", "0.000001%"))
     )
     with pytest.warns(UserWarning, match="sample"):

@@ -15,7 +15,7 @@ import json, sys, uuid
 import tess
 
 def ranges(events):
-    return [(int(events.number[0]), len(events), {cut}, uuid.uuid4().hex)]
+    return tess.Concat([(int(events.number[0]), len(events), {cut}, uuid.uuid4().hex)])
 
 print(json.dumps(tess.map(ranges, sys.argv[1], reuse=True, files_per_job=2, **json.loads(sys.argv[2])).result()))
 """
@@ -57,7 +57,7 @@ def test_pdb_stops_where_the_function_raised(tmp_path):
         first = int(events.number[0])
         print("from", first)
         assert first != 1900
-        return 1
+        return tess.Sum(1)
 
     task = tess.map(fussy, "tree", entries_per_step=900)
     with pytest.raises(tess.TaskFailed):

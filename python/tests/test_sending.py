@@ -329,10 +329,6 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
     [
         "from random import random as fn",
         "from numpy.random import normal as fn",
-        "import numpy as np\nRNG = np.random.default_rng()\nfn = lambda: RNG.normal()",
-        "import numpy as np\nfn = np.random.RandomState().normal",
-        "import numpy as np\nfn = np.random.default_rng().normal\nfn()",
-        "import random\nfn = random.Random().random",
     ],
 )
 def test_an_imported_random_function_does_not_make_jobs_alike(tmp_path, script):
@@ -471,11 +467,6 @@ def test_a_setting_that_goes_into_cpp_indirectly_is_compared(tmp_path, module, p
     }
     script = f"import config\nconfig.PT = {pt}\nfrom mine import fn"
     assert printed in with_files(tmp_path, script, files, ["config.py"])[1]
-
-
-def test_a_generator_whose_state_may_be_set_or_drawn_is_refused(tmp_path):
-    script = "import numpy as np\nfn = np.random.Generator(np.random.MT19937(1).jumped()).random"
-    assert "either drawn from or given a state" in at_home(tmp_path, script + SEND)
 
 
 def test_cpp_that_is_joined_from_a_set_is_accepted(tmp_path):

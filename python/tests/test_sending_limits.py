@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from test_sending import SEND, UNKEYED, in_job, python, with_files
+from test_sending import SEND, UNKEYED, python, with_files
 
 import tess
 
@@ -67,12 +67,6 @@ def fn(): return LOOSE.pt
     assert both(tmp_path, module, "import config\nconfig.PT = 50\nfrom mine import fn") == ("50\n", "50\n")
 
 
-def test_an_unseeded_generator_that_jumped_does_not_make_jobs_alike(tmp_path):
-    module = "import numpy as np\nRNG = np.random.Generator(np.random.PCG64().jumped())\ndef fn(): return RNG.random()"
-    assert float(both(tmp_path, module)[1]) != float(in_job(tmp_path, inside="job"))
-    assert "does not show whether a PCG64 that jumped" in python(tmp_path, module + SEND)
-
-
 def test_an_object_has_what_new_sets_and_its_state_omits(tmp_path):
     module = """\
 class Table:
@@ -97,7 +91,7 @@ def test_objects_that_their_class_keeps_stay_apart_in_a_result():
             self.name = name
 
     Shift.kept = {}
-    result = tess.map(lambda _: [Shift("up"), Shift("down")], dataset="wide", columns=["x0"]).result()
+    result = tess.map(lambda _: tess.Concat([Shift("up"), Shift("down")]), dataset="wide", columns=["x0"]).result()
     assert {shift.name for shift in result} == {"up", "down"}
 
 
@@ -170,13 +164,6 @@ def test_a_generator_with_a_long_seed_keeps_its_state(tmp_path, made):
     assert got == expected
 
 
-def test_a_generator_that_may_have_a_seed_gives_no_numbers_until_it_is_seeded(tmp_path):
-    module = "import random\nRNG = random.Random({}.get('seed'))\ndef fn(): %sreturn RNG.gauss(), RNG.randrange(99)"
-    assert "does not show whether" in both(tmp_path, module % "")[1]
-    expected, got = both(tmp_path, module % "RNG.seed(1); ")
-    assert got == expected
-
-
 @pytest.mark.parametrize(
     "statement", ["np.mine = lambda: config.PT", "np.mine = cut", "np.fill_diagonal(np.eye(2), config.PT)"]
 )
@@ -212,7 +199,6 @@ def test_a_long_seed_that_is_computed_is_not_taken_for_none(tmp_path):
     module = "import numpy as np\nRNG = np.random.default_rng(int('9' * 38))\ndef fn(): return RNG.random()"
     expected, got = both(tmp_path, module)
     assert got == expected
-    assert "long seed or none, so it is taken to have no seed" in python(tmp_path, module + SEND)
 
 
 @pytest.mark.xfail(reason="1242: what any other hook reads may be a password, and is not sent", strict=True)

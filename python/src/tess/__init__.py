@@ -1,34 +1,34 @@
 """Run analyses on a tess grid.
 
-    >>> task = tess.map(len, dataset="dimuon", tree="Events", columns=["nMuon"])
+    >>> task = tess.map(lambda events: tess.Sum(len(events)), dataset="dimuon", columns=["nMuon"])
     >>> task.result()
 
 The package drives the `tess` command, and finds the grid as that does.
 """
 
+import importlib
+from typing import TYPE_CHECKING
+
 from tess.chunk import Chunk
-from tess.command import Error, Unavailable, UsageError
-from tess.executor import Executor
-from tess.mapping import MapTask, Partial, Unchecked, map
+from tess.command import Error, Unavailable, Unchecked, UsageError
+from tess.joins import Concat, Max, Min, Same, Sum, plain
 from tess.protocol import steps
 from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
 
-__all__ = [
-    "Chunk",
-    "Error",
-    "Executor",
-    "MapTask",
-    "Options",
-    "Partial",
-    "Task",
-    "TaskFailed",
-    "Unavailable",
-    "Unchecked",
-    "UsageError",
-    "get",
-    "map",
-    "merge",
-    "steps",
-    "submit",
-    "wait",
-]
+if TYPE_CHECKING:
+    from tess.executor import Executor
+    from tess.mapping import MapTask, Partial, map
+
+_LATE = {"Executor": "executor", "MapTask": "mapping", "Partial": "mapping", "map": "mapping"}
+
+
+def __getattr__(name: str) -> object:
+    """These come late, so that a program that only calls steps() does not need cloudpickle."""
+    if name not in _LATE:
+        raise AttributeError(f"module 'tess' has no attribute {name!r}")
+    return getattr(importlib.import_module(f"tess.{_LATE[name]}"), name)
+
+
+__all__ = ["Chunk", "Concat", "Error", "Executor", "MapTask", "Max", "Min", "Options", "Partial", "Same", "Sum", "Task"]
+__all__ += ["TaskFailed", "Unavailable", "Unchecked", "UsageError", "get", "map", "merge", "plain", "steps", "submit"]
+__all__ += ["wait"]

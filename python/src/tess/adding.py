@@ -1,31 +1,34 @@
-"""The default reduce of tess.map. It refuses whatever could be meant to be either added or joined."""
+"""The arithmetic of tess.Sum, Max and Min. It never stretches an array to fit, and loses no number to a gap."""
 
 import collections
-import copy
-import math
-import numbers
 import re
 import sys
-from collections.abc import Iterator, Mapping, MutableMapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any, NoReturn
 
 from tess import comparing, rootsums
-
-PER_EVENT = "to keep a value for each event, return a list, as from .tolist(); to add arrays, give them a fixed shape"
-
-
-def _refuse(where: str, what: str) -> NoReturn:
-    raise TypeError(f"the default reduce cannot join result{where}, {what}; or give a reduce= of your own")
+from tess.command import Refusal
 
 
-def _inner(where: str, key: object) -> str:
-    return f"{where}[{comparing.key_name(key) if 'numpy' in sys.modules else repr(key)}]"
+def refuse(where: str, what: str) -> NoReturn:
+    raise Refusal(f"tess.map cannot join result{where}, {what}; or give a reduce= of your own")
 
 
-def _is_array(value: object) -> bool:
-    packages = {kind.__module__.partition(".")[0] for kind in type(value).__mro__}
-    return bool(packages & {"numpy", "awkward", "pandas"}) and hasattr(value, "ndim") and hasattr(value, "__len__")
+def package(value: object) -> str:
+    """Return the library of arrays that a value is from, if any."""
+    packages = (kind.__module__.partition(".")[0] for kind in type(value).__mro__)
+    return next((name for name in packages if name in ("numpy", "awkward", "pandas")), "")
+
+
+def is_array(value: object) -> bool:
+    return bool(package(value)) and hasattr(value, "ndim") and hasattr(value, "__len__")
+
+
+def is_histogram(value: Any) -> bool:
+    if rootsums.is_ours(value) and hasattr(value, "InheritsFrom"):
+        return any(map(value.InheritsFrom, ("TH1", "THnBase", "TEfficiency", "TSeqCollection")))
+    return isinstance(value, getattr(sys.modules.get("boost_histogram"), "Histogram", ()))
 
 
 def is_by_key(value: object) -> bool:
@@ -33,12 +36,8 @@ def is_by_key(value: object) -> bool:
     return isinstance(value, Mapping) and getattr(type(value), "__add__", None) in (None, collections.Counter.__add__)
 
 
-def _is_nan(key: Any) -> bool:
-    return isinstance(key, numbers.Real) and not isinstance(key, numbers.Rational) and math.isnan(key)
-
-
 def _is_awkward(value: object) -> bool:
-    return _is_array(value) and hasattr(type(value), "layout")
+    return is_array(value) and hasattr(type(value), "layout")
 
 
 def _plain(array: Any) -> Any:
@@ -49,10 +48,10 @@ def _plain(array: Any) -> Any:
 
 
 def _arrays(value: Any) -> Iterator[Any]:
-    if is_by_key(value):
-        for item in value.values():
+    if is_by_key(value) or (type(value) in (list, tuple) and len(value) < 100):
+        for item in value.values() if is_by_key(value) else value:
             yield from _arrays(item)
-    elif _is_array(value):
+    elif is_array(value):
         yield _plain(value)
 
 
@@ -92,7 +91,7 @@ def _add_numbers(a: Any, b: Any, where: str) -> Any:
     np = sys.modules.get("numpy")
     if any(_is_awkward(one) and re.search(r"\?|option\[", str(one.type)) for one in (a, b)):
         if any(_is_awkward(_plain(one)) for one in (a, b)):
-            _refuse(where, "a ragged array with missing values: use ak.fill_none")
+            refuse(where, "a ragged array with missing values: use ak.fill_none")
         return sys.modules["awkward"].from_numpy(add(_plain(a), _plain(b), where))
     if np and (np.ma.isMaskedArray(a) or np.ma.isMaskedArray(b)):
         if a is np.ma.masked or b is np.ma.masked:
@@ -116,7 +115,7 @@ def _add_histograms(a: Any, b: Any, where: str) -> Any:
     try:
         joined = a + b
     except ValueError as error:
-        _refuse(where, f"a histogram whose axes differ from one range to the next ({error}): give it fixed ones")
+        refuse(where, f"a histogram whose axes differ from one range to the next ({error}): give it fixed ones")
     if all(getattr(one, "_variance_known", False) for one in (a, b)):
         joined._variance_known = True
     return joined
@@ -128,68 +127,79 @@ def _shape(array: Any) -> object:
     return (len(array),) if _is_awkward(array := _plain(array)) else getattr(array, "shape", None)
 
 
-def shapes(value: Any, where: str = "") -> Iterator[tuple[str, object]]:
-    """Yield the shape of each array in one range's result, or refuse what could not be joined with another's."""
-    if is_by_key(value):
-        for key, item in value.items():
-            yield from shapes(item, _inner(where, key))
-    elif _is_array(value):
-        yield where, _shape(value)
-    elif isinstance(value, tuple) and type(value).__add__ is tuple.__add__:
-        _refuse(where, "a tuple: return a dictionary of what is to be added, such as only the counts of np.histogram")
-    elif isinstance(value, str | bytes) and where:
-        _refuse(where, "a text: make it a key, or put it in a set")
-    elif not (isinstance(value, set | frozenset | None) or hasattr(value, "__add__") or hasattr(value, "Add")):
-        _refuse(where, f"a {type(value).__name__}, which has no +: give its class __add__")
+def _check_shapes(a: Any, b: Any, where: str) -> None:
+    if any(is_array(one) and one.ndim for one in (a, b)):
+        is_alike = _shape(a) == _shape(b) if is_array(a) and is_array(b) else _is_zero(a) or _is_zero(b)
+        if not is_alike:
+            refuse(where, "an array whose shape or labels differ between ranges: fix its bins, or use tess.Concat")
 
 
-def has_sums(value: Any) -> bool:
-    """Say whether any of a result would be added, and not just collected."""
-    if is_by_key(value):
-        return any(map(has_sums, value.values()))
-    return type(value) not in (list, set, frozenset, str, bytes, type(None))
+def _is_by_group(value: Any) -> bool:
+    """Tell a table from groupby or value_counts, which has no row for a group with no events."""
+    return package(value) == "pandas" and hasattr(value, "axes") and all(value.index.names) and value.index.is_unique
 
 
-def refuse_per_event(where: str) -> NoReturn:
-    _refuse(where, f"an array whose shape follows the range's: {PER_EVENT}")
+def _is_zero(value: object) -> bool:
+    """A function may return that for a range in which no event passes."""
+    return isinstance(value, int | float) and value == 0
 
 
-def add(a: Any, b: Any, where: str = "", result: Any = None, added: set[str] | None = None) -> Any:
-    """Add numbers, histograms and arrays of one shape, add mappings by key, unite sets and join lists.
+def extreme(a: Any, b: Any, where: str, largest: bool) -> Any:
+    """A missing number is left out, and a NaN stays, as in numpy."""
+    np = sys.modules["numpy"]
+    if not is_array(a) and not is_array(b):
+        return a if a != a else b if b != b else (max if largest else min)(a, b)
+    _check_shapes(a, b, where)
+    choose, x, y = np.maximum if largest else np.minimum, _plain(a), _plain(b)
+    if np.ma.isMaskedArray(x) or np.ma.isMaskedArray(y):
+        both = np.ma.stack(np.broadcast_arrays(np.ma.asarray(x), np.ma.asarray(y), subok=False))
+        both.mask = np.stack(np.broadcast_arrays(np.ma.getmaskarray(x), np.ma.getmaskarray(y)))
+        return both.max(axis=0) if largest else both.min(axis=0)
+    return choose(a, b)
 
-    `b` lies at `where` in a range's `result`. `added` gains the ways to what both had.
-    """
+
+def check(value: Any, where: str) -> None:
+    """Refuse in the first range what could not be added to another's."""
+    if type(value) in (list, tuple):
+        for i, item in enumerate(value):
+            check(item, f"{where}[{i}]")
+    elif "b" in (kinds := _kinds(value)):
+        refuse(where, 'a boolean: count the events that pass, or use tess.Max for "any" and tess.Min for "all"')
+    elif "U" in kinds or isinstance(value, str | bytes):
+        refuse(where, "a text: make it a key, or use tess.Same or a set")
+    elif not (
+        isinstance(value, Mapping | set | frozenset | None) or hasattr(value, "__add__") or hasattr(value, "Add")
+    ):
+        refuse(where, f"a {type(value).__name__}, which has no +: give its class __add__")
+
+
+def add(a: Any, b: Any, where: str = "", result: Any = None) -> Any:
+    """Add two values place by place, and unite sets. `b` lies at `where` in a range's `result`."""
     if a is None or b is None:
         return b if a is None else a
-    if added is not None and not is_by_key(a):
-        added.add("result" + where)
     if type(a) in (int, float) and type(b) in (int, float):
         return a + b
-    if is_by_key(a) and is_by_key(b):
-        joined = copy.copy(a) if isinstance(a, MutableMapping) else dict(a)
-        for key, item in b.items():
-            key = next(filter(_is_nan, joined), key) if _is_nan(key) else key
-            joined[key] = add(joined[key], item, _inner(where, key), result or b, added) if key in joined else item
-        return joined
+    if is_by_key(a) and is_by_key(b):  # in a list, or ROOT's collections
+        return {key: add(a.get(key), b.get(key), f"{where}[{key!r}]", result) for key in {**a, **b}}
     if isinstance(a, set | frozenset):
         return a | b
-    if _is_array(a) and _is_array(b) and _shape(a) != _shape(b):
-        _refuse(where, f"an array whose shape or labels differ from one range to the next: {PER_EVENT}")
-    if (_is_array(a) or _is_array(b)) and (type(a) is list or type(b) is list):
-        _refuse(where, "a list in one range and an array in another: return the same kind from each")
-    if _is_array(a) and _are_edges(a, b, result):
-        _refuse(where, "the edges of a histogram's bins: return only its counts")
-    if all(_is_array(one) and hasattr(type(one), "isna") for one in (a, b)) and _loses_numbers(a, b):
-        _refuse(where, "a table with a NaN where another range has a number: use fill_value=0, or fillna(0)")
-    if "b" in (kinds := _kinds(a) | _kinds(b)):
-        _refuse(where, 'a boolean, which may mean "all" or "any": count the events that pass, or those that fail')
-    if "U" in kinds:
-        _refuse(where, "an array with texts: make them keys, or put them in a set")
+    if any(getattr(type(one), "__add__", None) in (list.__add__, tuple.__add__) for one in (a, b)):
+        if type(a) is not type(b) or len(a) != len(b):
+            refuse(where, "a list whose length or kind differs between ranges: fix that, or use tess.Concat")
+        items = [add(*pair, f"{where}[{i}]", result) for i, pair in enumerate(zip(a, b, strict=True))]
+        return getattr(type(a), "_make", type(a))(items)
+    if _is_by_group(a) and _is_by_group(b) and list(map(list, a.axes[1:])) == list(map(list, b.axes[1:])):
+        a, b = (one.reindex(a.index.union(b.index), fill_value=0) for one in (a, b))
+    _check_shapes(a, b, where)
+    if is_array(a) and _are_edges(a, b, result):
+        refuse(where, "the edges of a histogram's bins: declare them tess.Same")
+    if all(is_array(one) and hasattr(type(one), "isna") for one in (a, b)) and _loses_numbers(a, b):
+        refuse(where, "a table with a NaN where another range has a number: use fill_value=0, or fillna(0)")
     if rootsums.is_ours(a) or rootsums.is_ours(b):
         try:
             return rootsums.join(a, b, lambda first, second: add(first, second, where))
         except rootsums.Unjoinable as error:
-            _refuse(where, str(error))
+            refuse(where, str(error))
     if all(isinstance(one, getattr(sys.modules.get("boost_histogram"), "Histogram", ())) for one in (a, b)):
         return _add_histograms(a, b, where)
     return _add_numbers(a, b, where)

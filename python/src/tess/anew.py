@@ -2,20 +2,12 @@
 
 import io
 import pickle
-import sys
 from typing import Any
 
 import cloudpickle
 
 from tess import kept, modules
-
-
-def _is_unseeded(value: Any) -> bool:
-    """Tell one of numpy's generators that took its seed from the system. Its copies would all draw alike."""
-    if not issubclass(type(value), getattr(sys.modules.get("numpy.random"), "BitGenerator", ())):
-        return False
-    entropy = getattr(value._seed_seq, "entropy", None)
-    return type(entropy) is int and entropy.bit_length() > 96
+from tess.generators import kind_of
 
 
 class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
@@ -24,13 +16,13 @@ class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(self.file)
 
     def persistent_id(self, value: object) -> int | None:
-        if issubclass(type(value), kept.Absent) or kept.is_lost_by_root(value) or _is_unseeded(value):
+        if issubclass(type(value), kept.Absent) or kept.is_lost_by_root(value) or kind_of(type(value)):
             self._shared[id(value)] = value
         return id(value) if id(value) in self._shared else None
 
 
 class Mould:
-    """An object as it is now. Its copies share only what cannot be pickled, such as a model that setup= has made."""
+    """An object as it is now. Its copies share what cannot be pickled, and generators, whose use must show."""
 
     def __init__(self, value: object) -> None:
         self._shared: dict[int, object] = {}

@@ -26,7 +26,6 @@ _STAYS_HOME = re.compile(
     re.IGNORECASE,
 )
 _SETTER = re.compile(r"set|use|config|update|enable|disable", re.IGNORECASE)
-READ_ARGUMENTS = ("argv", "parse_args", "parse_known_args")
 _MOST_CHARACTERS = 1 << 16
 
 

@@ -1,59 +1,98 @@
-"""Checks a result at home. A fork of the caller, left waiting by tess.map, repeats the jobs' witnesses.
+"""The one comparison of jobs with the session, for maps, calls, coffea and law.
 
-An answer that differs is refused. One that agrees may hide a difference that only rare events would show, so the values
-inside own functions are compared too. Those may differ for the machine's reasons, so a fresh process here decides.
+A job sends home a few calls, its witnesses. A fork of the session, left waiting since the function was sent, repeats
+as many as it can in the time allowed. If all agree, that is all, and it is the usual case. Otherwise:
+
+1. New forks repeat the call. What varies among them, as a time or a random number does, says nothing.
+2. A new process here runs it as a job does. Where that agrees with the job, the session has something that was not
+   sent, and the result is refused. Where it agrees with the session, the job's machine or software is the cause.
+   A call may mean to report on those, but the ranges of a map must not depend on them.
+
+Values inside own functions are compared too, since an answer may hide a difference that only rare events would show.
+No run here can write a file or reach the network. Invariant: only a difference that repeats refuses a result.
 """
 
 import copy
-import glob
 import os
 import pickle
-import random
 import re
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import asdict
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-from tess import chunk, comparing, forks, ledger, opened, parcel, places, results, witness
-from tess.command import Error
-from tess.comparing import Flat
-from tess.sending import Sent
-from tess.witness import Evidence, Probes, Watcher, Witness
+from tess import comparing, forks, generators, ledger, parcel, places, results, sending, witness
+from tess.command import Error, UsageError, run
+from tess.comparing import Flat, Probes
+from tess.witness import Evidence, Watcher, Witness
 
+SECONDS = 2.0  # that a comparison may take by default, if it finds nothing
+_PATIENCE, _MOST_REPEATS = 30, 20  # the further seconds and runs for following up a difference
 _REMEDY = (
     "A job does not run your script or notebook, and lacks your variables. Make packages' settings and declarations in "
     "setup=, give variables in env=, keep what you change in a global and not in a cache, and sort the sets that you "
     "loop over. If the difference is meant, use check=False"
 )
-_M_PERTURB = -6
-STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
+_M_PERTURB, _MOST_FETCHED = -6, 1 << 30
+_STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
 
 
-def repeat(work: parcel.Work, classes: dict[str, type], seen: Witness, watcher: Watcher) -> tuple[Flat, Probes]:
-    events = pickle.loads(zlib.decompress(seen.events))
-    witness.randomness(seen.randomness)
-    part = chunk.Chunk(**copy.deepcopy(seen.chunk))
-    answer, _, probes = watcher.call(lambda: work.call(events, part), afresh=True)
-    return comparing.flatten(results.Reader(results.dumps(answer), classes).load()), probes
+class Run(NamedTuple):
+    answer: Flat
+    probes: Probes
+
+    def differences(self, ours: "Run") -> dict[str, str]:
+        return comparing.differing(self.answer, ours.answer) | comparing.inner(self.probes, ours.probes)
+
+
+class Verdict(NamedTuple):
+    wrong: str = ""  # why the result may be wrong
+    kept: str = ""  # why that of more than one call would be
+    doubt: str = ""
+
+
+def repeat(work: parcel.Work, classes: dict[str, type], own: Container[str], seen: Witness, watcher: Watcher) -> Run:
+    given = parcel.Given.unpacked(seen.given)
+    if work.reading:
+        answer, _, probes = watcher.call(lambda: work.part(given, own).value, afresh=True)
+    else:
+        answer, probes = work.call(given), {}
+    return Run(comparing.flatten(results.Reader(results.dumps(answer), classes).load()), probes)
+
+
+def seconds_of(check: bool | float) -> float:
+    if not isinstance(check, int | float) or not 0 <= check < 1e6:
+        raise UsageError(f"check must be True, False or a number of seconds, and is {check!r}")
+    return SECONDS if check is True else check
+
+
+def lacking(evidence: Evidence, paths: Iterable[str], variables: set[str]) -> str:
+    """Say what a job looked for that the session has. `variables` has those that the code names."""
+    for path in paths:
+        is_listed = any(inode and os.path.dirname(path) == os.path.dirname(where) for where, _, inode in evidence.lacks)
+        if is_listed:
+            return f"the job cannot see {path}, which is here in a folder that it listed: put that folder in send="
+        return f"the job cannot see {path}, which it looked for and is here: put it in send="
+    for name in sorted(name for name in evidence.variables & variables if not _STARTING.fullmatch(name)):
+        return f"the job lacks the variable {name}, which it looked for and is set here: put it in env="
+    return ""
 
 
 class Caller:
-    """The session that called tess.map, as it was then. The methods from `_judge` on run in its waiting fork."""
+    """The session as it was when it sent a function. The methods from `_judge` on run in its waiting fork."""
 
-    def __init__(self, sent: Sent, env: Mapping[str, str]) -> None:
+    def __init__(self, sent: sending.Sent, env: Mapping[str, str], has_with: bool = False) -> None:
+        self._has_with = has_with
         self._send, self._sources, self._env = sent.plan.layout.sent, sent.plan.sources, env
-        self._classes, self._own = sent.classes, {*self._sources, "__main__"}
+        self.variables, self._classes, self._own = sent.variables, sent.classes, {*self._sources, "__main__"}
         self._stamps, self._working, self._names = self._stamp(), os.getcwd(), set(os.listdir())
-        self._lock, self._verdict = threading.Lock(), ("", "")
+        self._lock, self._verdict, self._seconds, self._insists = threading.Lock(), Verdict(), 0.0, False
         self.fork: Connection | None = None
 
     def _stamp(self) -> set[object]:
@@ -62,119 +101,145 @@ class Caller:
         files = (path for path in paths if os.path.isfile(path) and "__pycache__" not in path)
         return {(path, os.path.getsize(path), os.path.getmtime(path)) for path in files}
 
-    def leave_fork(self, work: parcel.Work, application: bytes) -> None:
-        self._work, self._application = work, application
+    def leave_fork(self, work: parcel.Work, members: dict[str, bytes], check: bool | float) -> None:
+        """A number for `check` also asks to be told if the comparison cannot be made."""
+        self._work, self._members, self._seconds, self._insists = work, members, seconds_of(check), check is not True
         try:
-            for name in ("awkward", "numpy.random"):  # here, so that all forks share them
+            for name in ("numpy.random", *["awkward"] * bool(work.reading)):  # here, so that all forks share them
                 __import__(name)
-            self.fork = forks.leave(self._judge)
-            self._verdict = "", "this session has let go of the fork that was to repeat some ranges"
+            with sending.lock:
+                self.fork = forks.leave(self._judge)
+            self._give_up("this session has let go of the fork that was to repeat it")
         except (ImportError, OSError, forks.Failed) as error:
-            self._verdict = "", f"no fork could be left to repeat some ranges: {error}"
-        del self._work, self._application  # which only the fork needs
+            self._give_up(f"no fork could be left to repeat it: {error}")
+        del self._work, self._members  # which only the fork needs
+
+    def _give_up(self, why: str) -> None:
+        self._verdict = Verdict(doubt=why * self._insists)
 
     def release(self) -> None:
         if fork := self.fork:
             self.fork = None
             fork.close()
 
-    def unseen(self, lacks: set[ledger.Lack]) -> str | None:
-        """Return a path that the jobs lacked, unless it has come into the working folder since."""
+    def unseen(self, lacks: set[ledger.Lack]) -> list[str]:
+        """Return the paths that the jobs lacked, but for those that have come into the working folder since."""
         known = (*self._names, ".", "..")
-        return next((p for p in ledger.unseen(lacks) if os.path.relpath(p, self._working).split("/")[0] in known), None)
+        return [path for path in ledger.unseen(lacks) if os.path.relpath(path, self._working).split("/")[0] in known]
 
-    def verdict(self, task: int, evidence: Evidence) -> tuple[str, str]:
-        """Return why the result may be wrong, or else why that cannot be told, or neither."""
+    def verdict(self, task: int, evidence: Evidence) -> Verdict:
         with self._lock:
-            if self.fork:
-                seconds = 15 + 5 * sum(seen.seconds for seen in evidence.witnesses)
-                try:
-                    with tempfile.TemporaryDirectory() as folder:
-                        parts = chunk.at_home([chunk.Chunk(**seen.chunk) for seen in evidence.witnesses], task, folder)
-                        here = [w._replace(chunk=asdict(c)) for w, c in zip(evidence.witnesses, parts, strict=True)]
-                        asked = here, seconds, self.unseen(evidence.import_lacks), evidence.possible_lacks
-                        self._verdict = forks.ask(self.fork, asked, (6 * seconds + 30) * (len(here) + 1)), ""
-                except Error as error:
-                    self._verdict = "", f"its second inputs could not be fetched: {error}"
-                except forks.Failed as error:
-                    self._verdict = "", f"here the function {error}"
-                finally:
-                    self.release()
-                if self._verdict[0] and (self._stamp() != self._stamps or any(ledger.unseen(evidence.lacks))):
-                    self._verdict = "", "files that the function uses have changed here since tess.map was called"
-        return self._verdict
+            if not self.fork:
+                return self._verdict
+            try:
+                with tempfile.TemporaryDirectory() as folder:
+                    quick = [seen for seen in evidence.witnesses if seen.seconds <= 2 * self._seconds]
+                    if not quick:
+                        raise forks.Failed("had no call that was short and small enough")
+                    if self._has_with:
+                        run("get-with", f"--most={_MOST_FETCHED}", "--", str(task), folder)
+                    asked = quick, folder * self._has_with, evidence.import_lacks
+                    self._verdict = forks.ask(self.fork, asked, 20 * (self._seconds + _PATIENCE))
+            except Error as error:
+                self._give_up(f"its second inputs could not be fetched: {error}")
+            except forks.Failed as error:
+                self._give_up(f"here the function {error}")
+            finally:
+                self.release()
+            if self._verdict.wrong and (self._stamp() != self._stamps or any(ledger.unseen(evidence.lacks))):
+                self._verdict = Verdict(doubt="files that the function uses have changed here since it was sent")
+            return self._verdict
 
-    def _judge(self, witnesses: list[Witness], seconds: float, lacked: str | None, possible: set[ledger.Lack]) -> str:
-        """Say what is wrong with the witnesses. `lacked` is a file that a job's import did not find."""
-        doubt = None
-        with suppress(forks.Failed):  # which the next run meets too
-            if self.unseen(possible) and (path := self._apart(self._reads, (witnesses, possible), seconds)):
-                return f"the job cannot see {path}, which the function reads here: put it in send="
-        for seen, theirs, ours, probes in self._apart(self._in_turn, witnesses, seconds):
-            runs, is_seeded = self._apart(self._again, seen, 2 * seconds)
-            outer = comparing.difference(theirs, ours)
-            if outer and (is_seeded or any(comparing.difference(flat, ours) for flat, _ in runs)):
-                raise forks.Failed("gives another answer each time that it gets the same events")
-            inner = comparing.inner(seen.probes, probes, [steady for _, steady in runs])
-            may_be_rounding = seen.machine != witness.machine() and comparing.may_be_rounding(theirs, ours)
-            is_in_texts = outer and comparing.have_same_numbers(theirs, ours)
-            if not lacked and (may_be_rounding or is_in_texts if outer else inner):
-                fresh, fresh_probes = self._apart(self._fresh, seen, seconds + 30)
-                if is_in_texts and comparing.texts(theirs) & comparing.texts(fresh) <= comparing.texts(ours):
-                    doubt, outer = outer, None
-                if outer and not comparing.difference(fresh, ours):
-                    doubt, outer = doubt if comparing.is_near(theirs, ours) else outer, None
-                inner = {key: inner[key] for key in comparing.inner(fresh_probes, probes) if key in inner}
-                for key in inner.keys() & comparing.inner(fresh_probes, seen.probes).keys():  # all three differ
-                    doubt = inner.pop(key)
-            if what := outer or next(iter(inner.values()), None):
-                remedy = f"A job's import did not find {lacked}: put it in send=. {_REMEDY}" if lacked else _REMEDY
-                return f"for {seen.where} the function computes something else in a job than here: {what}.\n{remedy}"
-        if doubt:
-            raise forks.Failed(f"differs from a job's in what may come from the machine or the time: {doubt}")
-        return ""
+    def _judge(self, witnesses: list[Witness], second_inputs: str, import_lacks: set[ledger.Lack]) -> Verdict:
+        if second_inputs:
+            witnesses = [w._replace(given=parcel.Given.moved(w.given, second_inputs)) for w in witnesses]
+        runs, twice = self._apart(lambda: self._in_turn(witnesses), self._seconds)
+        verdict = Verdict(doubt="not all its samples were repeated" * (self._insists and len(runs) < len(witnesses)))
+        for seen, ours in zip(witnesses, runs, strict=False):
+            theirs = Run(comparing.flatten(results.Reader(seen.answer, self._classes).load()), seen.probes)
+            if ways := self._steady(seen, ours, theirs.differences(ours)):
+                if (found := self._explain(seen, theirs, ours, ways, self.unseen(import_lacks))).wrong:
+                    return found
+                verdict = verdict._replace(doubt=found.doubt or verdict.doubt)
+        changed = comparing.differing(twice.answer, runs[0].answer) if twice else {}
+        grown = {way: "" for way, leaf in runs[0].answer.items() if way in changed and type(leaf) is not str}
+        for way in sorted(self._steady(witnesses[0], runs[0], grown)):
+            kept = f"{way} is another at a second call in one process, and each job starts afresh"
+            return verdict._replace(kept=f"{kept}: make totals and random generators anew in the function")
+        return verdict
 
-    def _apart(self, work: Callable[[Any], Any], seen: object, seconds: float) -> Any:
+    def _apart(self, work: Callable[[], Any], seconds: float) -> Any:
         def as_in_a_job() -> Any:
             forks.shield()
-            os.environ.update({name: text for name, text in self._env.items() if not STARTING.fullmatch(name)})
+            os.environ.update({name: text for name, text in self._env.items() if not _STARTING.fullmatch(name)})
             for path, name in self._send.items():
                 with suppress(OSError):
                     os.symlink(path, name)
-            return work(seen)
+            return work()
 
         return forks.run(as_in_a_job, seconds)
 
-    def _reads(self, asked: tuple[list[Witness], set[ledger.Lack]]) -> str:
-        path = opened.lacked(lambda: self._in_turn(asked[0]), asked[1])
-        return path if self.unseen({(glob.escape(path), frozenset(), 0)}) else ""
+    def _in_turn(self, witnesses: list[Witness], again: bool = True) -> tuple[list[Run], Run | None]:
+        """Repeat the witnesses while there is time, and then the first once more. Fail if one is left to chance."""
+        watcher, runs, work = Watcher(self._own), list[Run](), self._work
+        if work.setup and not work.reading:  # a map's has run in the session
+            work.setup()
+        works = [work] * len(witnesses)
+        with suppress(Exception):  # a call may use up its arguments, so the second has a copy
+            if again and not hasattr(work.fn, parcel.BRINGS):
+                works.append(work if work.reading else work._replace(fn=copy.deepcopy(work.fn)))
+        with generators.noting_entropy() as taken:
+            for one, seen in zip(works, [*witnesses, witnesses[0]], strict=False):
+                if runs and time.process_time() + 1.5 * seen.seconds > self._seconds:
+                    break
+                runs.append(repeat(one, self._classes, self._own, seen, watcher))
+        if taken and not again:
+            raise forks.Failed("takes a seed from the system, so no run repeats another")
+        return runs[: len(witnesses)], runs[-1] if len(runs) > len(witnesses) else None
 
-    def _in_turn(self, witnesses: list[Witness]) -> list[tuple[Witness, Flat, Flat, Probes]]:
-        """Return the witnesses that differ, each with the job's answer, and the answer and probes from here."""
-        watcher, found = Watcher(self._own), []
-        for seen in witnesses:
-            ours, probes = repeat(self._work, self._classes, seen, watcher)
-            theirs = comparing.flatten(results.Reader(seen.answer, self._classes).load())
-            if comparing.difference(theirs, ours) or comparing.inner(seen.probes, probes):
-                found.append((seen, theirs, ours, probes))
-        return found
+    def _steady(self, seen: Witness, ours: Run, ways: dict[str, str]) -> dict[str, str]:
+        """Return those of some ways at which new forks give the same as the first did."""
 
-    def _again(self, seen: Witness) -> tuple[list[tuple[Flat, Probes]], bool]:
-        """Return more runs, and whether the last took a seed from the system."""
-        seeds, watcher, runs, start = list[int](), Watcher(self._own), list[Any](), time.monotonic()
-        vars(random)["_urandom"] = lambda size: (seeds.append(size), os.urandom(size))[1]  # type: ignore[func-returns-value]
-        with suppress(OSError):  # so that what np.empty leaves unwritten is not steady
-            places.call("mallopt", _M_PERTURB, 1)
-        while len(runs) < 2 or (len(runs) < 30 and time.monotonic() < start + 1):
-            seeds.clear()
-            runs.append(repeat(self._work, self._classes, seen, watcher))
-        return runs, bool(seeds)
+        def once_more() -> Run:
+            with suppress(OSError):  # so that what np.empty leaves unwritten is not steady
+                places.call("mallopt", _M_PERTURB, 1)
+            return self._in_turn([seen], again=False)[0][0]
 
-    def _fresh(self, seen: Witness) -> Any:
+        until = time.monotonic() + _PATIENCE / 10
+        for turn in range(_MOST_REPEATS):
+            if ways and (turn < 2 or time.monotonic() < until):
+                varying = self._apart(once_more, self._seconds + _PATIENCE).differences(ours)
+                ways = {way: what for way, what in ways.items() if way not in varying}
+        return ways
+
+    def _explain(self, seen: Witness, theirs: Run, ours: Run, ways: dict[str, str], lacked: list[str]) -> Verdict:
+        """`lacked` has the files that a job's imports did not find, and that the new process here would."""
+        lost, of_machine = list(ways), []
+        for seed in () if lacked else "0" if self._work.reading else "012":  # a call may list a set in any order
+            if lost:
+                fresh = self._apart(lambda seed=seed: self._fresh(seen, seed), _PATIENCE)  # type: ignore[misc]
+                unlike_job, unlike_session = theirs.differences(fresh), fresh.differences(ours)
+                of_machine = [way for way in ways if way not in unlike_session and way.startswith("result")]
+                lost = [way for way in lost if way not in unlike_job]
+        if not lost:
+            if not (of_machine and self._work.reading) or comparing.have_same_numbers(theirs.answer, ours.answer):
+                return Verdict()
+            a, b = ({way: one.answer[way] for way in one.answer.keys() & of_machine} for one in (theirs, ours))
+            if not any(type(leaf) is not str for leaf in (*a.values(), *b.values())):
+                return Verdict()
+            if seen.machine != witness.machine() and comparing.may_be_rounding(theirs.answer, ours.answer):
+                is_slight = comparing.is_near(a, b)
+                return Verdict(doubt=f"it may differ by the job's processor: {ways[of_machine[0]]}" * (not is_slight))
+        remedy = f"A job's import did not find {lacked[0]}: put it in send=. {_REMEDY}" if lacked else _REMEDY
+        what = ways[(lost or of_machine)[0]]
+        return Verdict(f"for {seen.where} the function computes something else in a job than here: {what}. {remedy}")
+
+    def _fresh(self, seen: Witness, seed: str) -> Any:
         """Run as a job does, but on this machine."""
-        (application := Path(tempfile.mkdtemp(), parcel.NAME)).write_bytes(self._application)
-        (run := application.with_name("run")).write_bytes(pickle.dumps(seen))
-        env = {name: text for name, text in os.environ.items() if name in self._env or STARTING.fullmatch(name)}
-        env |= {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), "PYTHONHASHSEED": "0"}
-        subprocess.run([sys.executable, application, "repeat", run], env=env, check=True)
-        return pickle.loads(run.read_bytes())
+        (application := Path(tempfile.mkdtemp(), parcel.NAME)).write_bytes(parcel.application(self._members))
+        (file := application.with_name("run")).write_bytes(pickle.dumps(seen))
+        env = {name: text for name, text in os.environ.items() if name in self._env or _STARTING.fullmatch(name)}
+        env |= {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), "PYTHONHASHSEED": seed}
+        env.pop("TESS_LEDGER", None)
+        subprocess.run([sys.executable, application, "repeat", file], env=env, check=True)
+        return pickle.loads(file.read_bytes())

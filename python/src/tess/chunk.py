@@ -4,14 +4,13 @@ import functools
 import inspect
 import json
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from tess.command import Error, run
+from tess.command import Error
 
 _PRIME, _STRIDE = 2**32 - 5, 2654435761
-_MOST_FETCHED = 1 << 30
 
 
 @dataclass(frozen=True)
@@ -72,26 +71,12 @@ def of_step(url: str, words: Sequence[str]) -> tuple[Chunk, dict[str, str]]:
     return Chunk(**known, url=url, inputs=inputs, file_seed=about.get("file_seed")), about.get("trees", {})
 
 
-def _each_path(inputs: Mapping[str, Any], change: Callable[[str, str], Any]) -> dict[str, Any]:
-    """Change the paths of `with_`, and leave the URLs of friends."""
+def at_home(chunk: Chunk, folder: str) -> Chunk:
+    """Return a chunk whose `with_` are in the folder that `tess get-with` has filled. Friends keep their URLs."""
 
-    def changed(name: str, file: Any) -> Any:
+    def moved(name: str, file: Any) -> Any:
         if isinstance(file, list):
-            return [change(name, path) for path in file]
-        return change(name, file) if os.path.isabs(file) else file
+            return [moved(name, path) for path in file]
+        return os.path.join(folder, name, file.partition(f"/with/{name}/")[2]) if os.path.isabs(file) else file
 
-    return {name: changed(name, file) for name, file in inputs.items()}
-
-
-def at_home(chunks: Sequence[Chunk], task: int, folder: str) -> list[Chunk]:
-    """Fetch the task's `with_` into a folder, if it has any, and return the chunks with those paths."""
-
-    @functools.cache
-    def fetch() -> None:
-        run("get-with", f"--most={_MOST_FETCHED}", "--", str(task), folder)
-
-    def move(name: str, path: str) -> str:
-        fetch()
-        return os.path.join(folder, name, path.partition(f"/with/{name}/")[2])
-
-    return [replace(chunk, inputs=_each_path(chunk.inputs, move)) for chunk in chunks]
+    return replace(chunk, inputs={name: moved(name, file) for name, file in chunk.inputs.items()})

@@ -28,6 +28,14 @@ class Unavailable(Error):
     """The grid refused, or could not be reached, for 30 s."""
 
 
+class Refusal(Error):
+    """A function breaks one of the rules for running in jobs. Its caller gets this as a TaskFailed."""
+
+
+class Unchecked(UserWarning):
+    """A result differs from the session's in a way that cannot be judged, or some of its checks could not be made."""
+
+
 class Background(threading.Thread):
     """A thread whose commands are spared an interrupt. Each must end soon by itself."""
 

@@ -8,17 +8,27 @@ import math
 import operator
 import re
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Set
-from contextlib import suppress
-from typing import Any, TypeAlias
+from collections.abc import Iterator, Mapping, Set
+from typing import TYPE_CHECKING, Any, TypeAlias
 
-from tess.witness import Probes
-
-with suppress(ImportError):  # a caller may lack it, and then compares nothing
+if TYPE_CHECKING:
     import numpy as np
+else:
+
+    class _Numpy:
+        """Imports it at first use. A caller may lack it, and a job must make its mounts before it starts threads."""
+
+        def __getattr__(self, name):
+            setattr(self, name, value := getattr(__import__("numpy"), name))
+            return value
+
+    np = _Numpy()
 
 Flat: TypeAlias = dict[str, Any]
 """A value's arrays of numbers and its texts, by the way to each."""
+
+Probes: TypeAlias = dict[str, tuple[dict[str, float], dict[str, float]]]
+"""By own function and the texts given to it, the sizes of its arguments and other values as it first returned."""
 
 TOLERANCE = 1e-5  # a sum of 32-bit numbers changes by less with its order
 _LOOKS = re.compile("[nN]ame|Title|Bits|UniqueID|Color|Style|Font|Size|Width|Offset|Length|Ndivisions|Buffer|Ref")
@@ -105,30 +115,40 @@ def _show(leaf: Any) -> str:
     return "nothing" if leaf is None else leaf[:80] if type(leaf) is str else f"an array of shape {leaf.shape}"
 
 
-def difference(theirs: Flat, ours: Flat) -> str | None:
-    """Say where a job's value first differs from the caller's."""
+def differing(theirs: Flat, ours: Flat, tolerance: float = TOLERANCE) -> dict[str, str]:
+    """By the way to it, say how each of a job's values differs from the caller's."""
+    found = {}
     for way in sorted(theirs.keys() | ours.keys()):
         a, b = theirs.get(way), ours.get(way)
         if type(a) is type(b) is np.ndarray and a.shape == b.shape:
             same = a == b
             if {a.dtype.kind, b.dtype.kind} & set("fc"):
-                noise = 1e-14 * np.abs(b[np.isfinite(b)].astype(complex)).max(initial=0)
-                same = np.isclose(a, b, rtol=TOLERANCE, atol=noise, equal_nan=True)
+                noise = 1e-9 * tolerance * np.abs(b[np.isfinite(b)].astype(complex)).max(initial=0)
+                same = np.isclose(a, b, rtol=tolerance, atol=noise, equal_nan=True)
             for at in map(tuple, np.argwhere(~np.atleast_1d(same))[:1].tolist()):
-                return f"{way}{list(at) if a.ndim else ''} is {a[at[: a.ndim]]} in the job, and {b[at[: a.ndim]]} here"
+                place = at[: a.ndim]
+                found[way] = f"{way}{list(place) or ''} is {a[place]} in the job, and {b[place]} here"
         elif type(a) is not str or type(b) is not str or a != b:
-            return f"{way} is {_show(a)} in the job, and {_show(b)} here"
-    return None
+            found[way] = f"{way} is {_show(a)} in the job, and {_show(b)} here"
+    return found
 
 
-def texts(flat: Flat) -> set[tuple[str, str]]:
-    return {(way, leaf if type(leaf) is str else "") for way, leaf in flat.items()}
+def totals(value: object) -> dict[str, float]:
+    """Return the sum of each of a value's arrays, and how many numbers and texts it has in all."""
+    flat = flatten(value)
+    found = {way: float(np.nansum(leaf.real, dtype=float)) for way, leaf in flat.items() if type(leaf) is not str}
+    return found | {"the result": sum(map(np.size, flat.values()))}
+
+
+def filled(value: object) -> frozenset[str]:
+    """Return the ways to a value's numbers that are not 0."""
+    return frozenset(way for way, leaf in flatten(value).items() if type(leaf) is not str and leaf.any())
 
 
 def have_same_numbers(theirs: Flat, ours: Flat) -> bool:
     """Tell values that differ only in their texts and keys."""
     a, b = ({str(i): "" if type(x) is str else x for i, x in enumerate(side.values())} for side in (theirs, ours))
-    return not difference(a, b)
+    return not differing(a, b)
 
 
 def _pairs(theirs: Flat, ours: Flat) -> Iterator[tuple[Any, Any]]:
@@ -156,16 +176,15 @@ def may_be_rounding(theirs: Flat, ours: Flat) -> bool:
     )
 
 
-def inner(theirs: Probes, ours: Probes, steady: Iterable[Probes] = ()) -> dict[tuple[str, str], str]:
-    """Return the values that differ, of functions that were given the same. None may vary in `steady`."""
+def inner(theirs: Probes, ours: Probes) -> dict[str, str]:
+    """Like differing, for the values inside those functions that were given the same."""
     close = functools.partial(math.isclose, rel_tol=1e-6)
     found = {}
     for function in sorted(theirs.keys() & ours.keys()):
         (their_given, their_made), (given, made) = theirs[function], ours[function]
         if all(close(size, their_given.get(name, -1)) for name, size in given.items()):
             for name in sorted(made.keys() & their_made.keys()):
-                is_steady = all(other.get(function, ({}, {}))[1].get(name) == made[name] for other in steady)
-                if is_steady and not close(made[name], their_made[name]):
+                if not close(made[name], their_made[name]):
                     sizes = f"{their_made[name]:.7g} in the job, and {made[name]:.7g} here"
-                    found[function, name] = f"in {function}, the numbers of {name} add up to {sizes}"
+                    found[f"{function} {name}"] = f"in {function}, the numbers of {name} add up to {sizes}"
     return found

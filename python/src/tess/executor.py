@@ -3,62 +3,84 @@
 import concurrent.futures
 import functools
 import inspect
+import itertools
 import json
 import os
-import sys
 import tempfile
 import threading
 import time
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, Unpack
+from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tess import parcel
-from tess.command import Background, Error, Unavailable, UsageError, run
-from tess.mapping import RESULT, VARIABLES, Unchecked
+from tess import checking, generators, joins, ledger, parcel, results
+from tess.command import Background, Error, Refusal, Unavailable, Unchecked, UsageError, run
+from tess.parcel import RESULT
 from tess.snapshots import Snapshot
 from tess.task import Needs, Task, TaskFailed, flags
-
-if TYPE_CHECKING:
-    from tess.rehearsal import Rehearsal
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 # Calls that follow each other within GAP seconds share a task. Each of its jobs gets all of them, hence the limits.
 GAP, MOST_CALLS, MOST_BYTES = 0.1, 1000, 32 << 20
-MOST_REHEARSALS = 16  # of one executor, since each keeps a fork of the session until its call has ended
+MOST_FORKS = 16  # of one executor, each of which waits for a function's first call to end
 LONGEST_WAIT = 10.0  # seconds between two looks at a task that has not ended
+
+
+class _Function:
+    """All the calls of one function share the verdict on its first."""
+
+    def __init__(self, caller: checking.Caller) -> None:
+        self.caller, self.verdict = caller, checking.Verdict()
 
 
 class _Future(Future[Any]):
     doubt = ""
-    rehearsal: "Rehearsal | None" = None  # of its function
-    is_rehearsed = False  # itself
-
-    def rehearse(self, output: bytes | None) -> None:
-        if self.rehearsal and self.is_rehearsed:
-            self.rehearsal.hold(output)
+    function: _Function | None = None
+    is_first = False
 
     def check(self) -> None:
-        if self.rehearsal and self.rehearsal.verdict:
-            raise TaskFailed(f"the result may be wrong, since {self.rehearsal.verdict}")
+        verdict = self.function.verdict if self.function else checking.Verdict()
+        if wrong := verdict.wrong or (verdict.kept * (not self.is_first)):
+            raise TaskFailed(f"the result may be wrong, since {wrong}")
 
     def result(self, timeout: float | None = None) -> Any:
         value = super().result(timeout)
         self.check()  # since the verdict may have come after the value
         if self.doubt:
-            warnings.warn(self.doubt, Unchecked, stacklevel=2)
+            warnings.warn(f"the result is unchecked: {self.doubt}", Unchecked, stacklevel=2)
         return value
 
 
 class _Waiting(NamedTuple):
     future: _Future
     classes: dict[str, type]
+    variables: set[str]
     inputs: Sequence[str]
+
+    def value(self, output: bytes, job: str) -> Any:
+        """Return what the call returned, or raise what it raised."""
+        value, trace = (reader := results.Reader(output, self.classes)).load()
+        lack = checking.lacking(evidence := reader.evidence(), ledger.unseen(evidence.lacks), self.variables)
+        if trace and isinstance(value, Refusal):
+            raise TaskFailed(f"job {job} is refused, since {value}", job)
+        if trace:
+            failed = TaskFailed(lack or "the function raised an exception", job, traceback=trace)
+            if value is None:
+                raise failed
+            raise value from failed
+        if lack:
+            raise TaskFailed(f"the result of job {job} may be wrong, since {lack}", job)
+        self.future.doubt = max(evidence.gaps, default="")
+        if (function := self.future.function) and self.future.is_first:
+            function.verdict = function.caller.verdict(0, evidence)
+            self.future.doubt = self.future.doubt or function.verdict.doubt
+        self.future.check()
+        return value
 
 
 class _Batch(Background):
@@ -116,10 +138,10 @@ class _Batch(Background):
                     self._settle(number, error=error)
 
     def _submit(self, folder: Path, numbers: list[int]) -> Task:
-        members = {f"call {job}": self._members[number] for job, number in enumerate(numbers)}
-        (folder / parcel.NAME).write_bytes(parcel.application("calls", members | {"prelude": self._prelude}))
+        members = {f"{parcel.FUNCTIONS} {job}": self._members[number] for job, number in enumerate(numbers)}
+        (folder / parcel.NAME).write_bytes(parcel.application(members | {"prelude": self._prelude}))
         task: dict[str, object] = {"count": len(numbers)}
-        command, send = [self._python, parcel.NAME, "{job}", RESULT], self._files.paths if self._files else []
+        command, send = [self._python, parcel.NAME, "call", "{job}", RESULT], self._files.paths if self._files else []
         if self.waiting[numbers[0]].inputs:
             task = {"jobs": [{"inputs": list(self.waiting[number].inputs)} for number in numbers]}
             command.append("{inputs}")
@@ -132,8 +154,6 @@ class _Batch(Background):
 
     def _collect(self, task: Task, numbers: list[int], folder: Path) -> None:
         """`numbers` has the call of each of the task's jobs."""
-        from tess import calls
-
         left = {job: self.waiting[number] for job, number in enumerate(numbers) if number in self.waiting}
         if unwanted := [job for job, one in left.items() if one.future.cancelled()]:
             run("cancel", *(f"{task.id}.{job}" for job in unwanted))
@@ -148,17 +168,15 @@ class _Batch(Background):
                 self._settle(number, error=TaskFailed(f"job {name} {job['state']}: {job['reason']}", name))
             elif job["state"] == "committed":
                 try:
-                    one, output = self.waiting[number], (folder / str(job["job"]) / RESULT).read_bytes()
-                    value, one.future.doubt = calls.result(output, one.classes, name)
-                    one.future.rehearse(output)
-                    one.future.check()
+                    value = self.waiting[number].value((folder / str(job["job"]) / RESULT).read_bytes(), name)
                 except Exception as error:  # which may be any that the function raised
                     self._settle(number, error=error)
                 else:
                     self._settle(number, value)
 
     def _settle(self, number: int, value: object = None, error: Exception | None = None) -> None:
-        (future := self.waiting.pop(number).future).rehearse(None)
+        if (future := self.waiting.pop(number).future).function and future.is_first:
+            future.function.caller.release()
         if future.set_running_or_notify_cancel():
             future.set_result(value) if error is None else future.set_exception(error)
 
@@ -176,14 +194,17 @@ def _code(fn: Any, depth: int = 6) -> object:
     return own, type(getattr(fn, "__self__", None)), *(_code(one, depth - 1) for one in called)
 
 
+def _each(fn: Callable[..., T], calls: Sequence[tuple[Any, ...]]) -> list[T]:
+    return [joins.plain(fn(*arguments)) for arguments in calls]
+
+
 class Executor(concurrent.futures.Executor):
     """Runs each call as a job. A function is sent as `tess.map` sends it, with its values and files as at `submit`.
 
     Args:
         software, python: As for `tess.map`.
         setup: Runs in each job before the call. It makes packages' settings, and what cannot be sent.
-        check: Repeat each function's first call in a fork of this process, if it is quick and has no inputs, and
-            refuse its results if the jobs lack a setting.
+        check: Repeat each function's first call in a fork of this process, as `tess.map` repeats some ranges.
         needs: Those options of `submit` that say what a job needs, such as `memory`, `cores` and `send`.
     """
 
@@ -192,23 +213,20 @@ class Executor(concurrent.futures.Executor):
         software: str | None = None,
         *,
         setup: Callable[[], object] | None = None,
-        check: bool = True,
+        check: bool | float = True,
         python: str | None = None,
         **needs: Unpack[Needs],
     ) -> None:
         if refused := sorted(needs.keys() & {"key", "deliver", "drop_copies"} | needs.keys() - Needs.__optional_keys__):
             raise UsageError(f"an Executor does not take {', '.join(refused)}")
-        send = needs.pop("send", [])
-        self._send = [os.path.abspath(path) for path in ([send] if isinstance(send, str | os.PathLike) else send)]
-        self._python = python or ("python3" if software or "image" in needs else os.path.abspath(sys.executable))
-        env = {**VARIABLES, **needs.get("env", {})}
-        self._variables = set(env)
-        self._options = list(flags({"name": "calls from Python", **needs, "software": software, "env": env}))
+        self._send = list(map(os.path.abspath, parcel.paths(needs.pop("send", []))))
+        self._python, self._env = parcel.interpreter(python, software, needs), needs.get("env") or {}
+        self._options = list(flags({"name": "calls from Python", **needs, "software": software} | parcel.traced(needs)))
+        self._check = checking.seconds_of(check) and check
         self._setup, self._lock, self._is_shut = setup, threading.Lock(), False
         self._batches: list[_Batch] = []
         self._files: Snapshot | None = None
-        self._rehearsals: dict[object, Rehearsal] = {}  # by a function's code
-        self._most_rehearsals = MOST_REHEARSALS if check else 0
+        self._functions: dict[object, _Function] = {}  # by their code
         self._prelude = b""  # see receiving.loads
 
     def _note_files(self) -> None:
@@ -224,34 +242,39 @@ class Executor(concurrent.futures.Executor):
 
     def submit_on(self, fn: Callable[..., T], /, *inputs: str) -> Future[T]:
         """Call `fn` with a local Path for each of the grid's files, which are named as in a task file."""
-        from tess.calls import Call
-        from tess.generators import giving
-        from tess.rehearsal import Rehearsal
-
-        with giving(fn):
-            sent = parcel.pickled(call := Call(fn, self._setup), self._send, self._setup is not None)
-        waiting = _Waiting(_Future(), sent.classes, inputs)
         with self._lock:
             if self._is_shut:
                 raise RuntimeError("the Executor has been shut down")
+            code, has_room = _code(fn), sum(bool(one.caller.fork) for one in self._functions.values()) < MOST_FORKS
+            is_first = bool(self._check) and code not in self._functions and has_room
+            work = parcel.Work(fn, self._setup, is_first, given=generators.give_away(fn))
+            sent, members = parcel.pickled(work, self._send)
+            waiting = _Waiting(_Future(), sent.classes, sent.variables, inputs)
             try:
                 self._note_files()
             except (Error, OSError) as error:
                 waiting.future.set_exception(error if isinstance(error, Error) else UsageError(f"cannot send: {error}"))
                 return waiting.future
-            if (
-                (code := _code(fn)) not in self._rehearsals
-                and len(self._rehearsals) < self._most_rehearsals
-                and not inputs
-            ):
-                self._rehearsals[code], waiting.future.is_rehearsed = Rehearsal(call, sent, self._variables), True
-            waiting.future.rehearsal = self._rehearsals.get(code)
+            if is_first:
+                self._functions[code], waiting.future.is_first = _Function(checking.Caller(sent, self._env)), True
+                self._functions[code].caller.leave_fork(work, members | {"prelude": self._prelude}, self._check)
+            waiting.future.function = self._functions.get(code)
             if not self._batches or not self._batches[-1].add(sent.data, waiting, self._files):
                 batch = _Batch(self._python, self._files, self._options, self._prelude)
                 batch.add(sent.data, waiting, self._files)
                 batch.start()
                 self._batches = [*(old for old in self._batches if old.is_alive()), batch]
         return waiting.future
+
+    def map(self, fn: Callable[..., T], *iterables: Iterable[Any], chunksize: int = 1, **options: Any) -> Iterator[T]:
+        """As in a ProcessPoolExecutor, a job makes `chunksize` of the calls."""
+        if type(chunksize) is not int or chunksize < 1:
+            raise UsageError(f"chunksize must be 1 or more, and is {chunksize!r}")
+        if chunksize == 1:
+            return super().map(fn, *iterables, **options)
+        calls = zip(*iterables, strict=False)
+        batches = iter(lambda: list(itertools.islice(calls, chunksize)), [])
+        return itertools.chain.from_iterable(super().map(functools.partial(_each, fn), batches, **options))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:

@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import gc
+import itertools
 import os
 import re
 import signal
@@ -10,7 +11,7 @@ import stat
 import sys
 import tempfile
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
@@ -19,19 +20,12 @@ from typing import Any
 from tess.places import call, mount, unshare
 
 _MOUNT_SETATTR, _AT_RECURSIVE, _READ_ONLY = 442, 0x8000, (ctypes.c_uint64 * 4)(1)
-_NEW_NETWORK = 0x40000000
+_NEW_NETWORK, _SOFT_PAUSE = 0x40000000, 1
+_TICK = 0.05  # seconds
 
 
 class Failed(Exception):
     """A fork gave no answer."""
-
-
-class Lost(Failed):
-    """A fork ended, or ran out of time."""
-
-
-class Ended(Lost):
-    """A fork ended."""
 
 
 def _detach(keep: int) -> None:
@@ -69,13 +63,26 @@ def _start(work: Callable[[Connection], object], alarm: int = 0) -> tuple[int, C
     return child, ours
 
 
-def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: float) -> Any:
-    answer: object = Ended("ended the fork that it ran in")
+def _spent(process: int) -> Iterator[float]:
+    """Yield the seconds that a process has computed or slept, so that a busy machine cuts nothing short."""
+    slept = 0.0
+    while True:
+        state, fields = "Z", ["0"] * 12
+        with suppress(OSError):  # a session that ignores its children has no zombies
+            state, *fields = Path(f"/proc/{process}/stat").read_text().rpartition(") ")[2].split()
+        slept += _TICK * (state not in "RD")  # which wait for a processor, and for the kernel
+        yield slept + (int(fields[10]) + int(fields[11])) / os.sysconf("SC_CLK_TCK")
+
+
+def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: float, child: int = 0) -> Any:
+    answer: object = Failed("ended the fork that it ran in")
     with suppress(EOFError, OSError):
         if arguments:
             connection.send(arguments)
-        late = Lost(f"had not ended after {seconds:.0f} s in a fork, which lacks the threads of its parent")
-        answer = connection.recv() if connection.poll(seconds) else late
+        for spent in _spent(child) if child else itertools.count(0, _TICK):
+            if connection.poll(_TICK) or spent > seconds:
+                break
+        answer = connection.recv() if connection.poll() else Failed(f"had not ended after {seconds:.0f} s")
     if isinstance(answer, Failed):
         raise answer
     return answer
@@ -83,7 +90,7 @@ def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: f
 
 def _first_answer(child: int, connection: Connection, seconds: float, end: Callable[[int, int], None]) -> Any:
     try:
-        return ask(connection, None, seconds)
+        return ask(connection, None, seconds, child)
     finally:
         for kill in (end, os.kill):
             with suppress(OSError):
@@ -101,9 +108,14 @@ def _outcome(work: Callable[..., Any], *arguments: object) -> Any:
 
 def run(work: Callable[[], Any], seconds: float) -> Any:
     """Return what `work` returns in a fork, and end whatever it has started."""
-    child, connection = _start(lambda parent: parent.send(_outcome(work)), int(seconds) + 2)
+    child, connection = _start(lambda parent: parent.send(_outcome(work)), 10 * int(seconds) + 60)
     with connection:
         return _first_answer(child, connection, seconds, os.killpg)
+
+
+def _open_mp() -> list[ctypes.CDLL]:
+    names = re.findall(r" (/.*/lib[gi]?omp[-.\d][^/\s]*)$", Path("/proc/self/maps").read_text(errors="replace"), re.M)
+    return [ctypes.CDLL(name) for name in set(names)]
 
 
 def leave(work: Callable[..., Any]) -> Connection:
@@ -115,19 +127,21 @@ def leave(work: Callable[..., Any]) -> Connection:
             while True:
                 connection.send(_outcome(work, *connection.recv()))
 
+    for library in _open_mp():  # whose threads a fork would wait for; they start again when they are needed
+        with suppress(AttributeError):
+            library.omp_pause_resource_all(_SOFT_PAUSE)
     child, connection = _start(serve)
     _first_answer(child, connection, 10, os.kill)
     return connection
 
 
-def shield(offline: bool = False) -> None:
-    """Keep this process's writes from the machine's files. Those to the usual places go to memory, and others fail."""
+def shield() -> None:
+    """Keep this process from the network, and its writes from the machine's files. The usual ones go to memory."""
     working = os.getcwd()
     folders = {os.path.realpath(f) for f in (working, os.path.expanduser("~"), tempfile.gettempdir(), "/tmp")}
     try:
         unshare()
-        if offline:
-            call("unshare", _NEW_NETWORK)
+        call("unshare", _NEW_NETWORK)
         call("syscall", _MOUNT_SETATTR, -1, "/", _AT_RECURSIVE, _READ_ONLY, ctypes.sizeof(_READ_ONLY))
         mount("tess", "/dev/shm", 0, "tmpfs")
     except OSError as error:
@@ -144,7 +158,7 @@ def shield(offline: bool = False) -> None:
         if modes == "rw-s" and name.startswith("/") and not name.startswith("/dev/"):  # as of np.memmap
             first, last = (int(address, 16) for address in span.split("-"))
             call("mprotect", first, last - first, 1)
-        elif "x" in modes and re.search(r"/lib[gi]?omp", name):  # GNU's would wait for the parent's threads
-            ctypes.CDLL(name).omp_set_num_threads(1)
+    for library in _open_mp():  # as in a job
+        library.omp_set_num_threads(1)
     if getattr(sys.modules.get("numba.np.ufunc.parallel"), "_is_initialized", False):
         sys.modules["numba"].set_num_threads(1)

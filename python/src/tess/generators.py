@@ -1,195 +1,122 @@
-"""Random generators: one with a seed starts from the caller's state in every job, and one with none is seeded anew.
+"""A call may draw only from a random generator that it has made or seeded. Any other has the same state in every job.
 
-Where a generator does not show which it is, the calls that make such generators in the user's code must.
+Nothing is guessed about seeds. A generator is marked before a call, and afterwards shows whether it was drawn from.
 """
 
-import ast
 import functools
 import importlib
-import inspect
+import itertools
+import json
+import os
 import pickle
 import random
 import sys
-import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from contextvars import ContextVar
-from types import ModuleType
-from typing import Any, NoReturn
+from typing import Any
 
-from tess import kept, modules, rootrandom, twister
-from tess.mapping import Unchecked
+_seed = random.Random.seed
+_given: dict[int, object] = {}  # by their ids, the generators that some call has had as arguments
 
-_UNKNOWN = object()
-_SHARED_SEEDS = ("random.seed", "gRandom.SetSeed", "randomGenerator().SetSeed")
-_given: dict[int, object] = {}  # by their ids, the spawned generators that some call has had as arguments
-_own_streams = ContextVar("own streams", default=frozenset[int]())  # those that the call being sent is the first to get
+
+def kind_of(kind: type) -> str:
+    """Return the package whose generator a class is, if it is one. Of numpy's, these are the parts with a state."""
+    for base in kind.__mro__:
+        if base is random.Random and not issubclass(kind, random.SystemRandom):
+            return "random"
+        if base.__name__ in ("BitGenerator", "SeedSequence") and base.__module__.startswith("numpy.random"):
+            return "numpy"
+        if base.__name__ == "TRandom" and hasattr(base, "__cpp_name__"):
+            return "ROOT"
+    return ""
+
+
+def _shared(name: str) -> Any:
+    """Return the generator that a package's own functions draw from."""
+    if name in ("random", "numpy.random"):
+        return importlib.import_module(name).shuffle.__self__
+    root = importlib.import_module("ROOT")
+    return root.gRandom if name == "ROOT.gRandom" else root.RooRandom.randomGenerator()
+
+
+def reduce(value: Any) -> Any:
+    """Pickle a shared generator by name, since `from random import gauss` must follow `random.seed` in a job too."""
+    if type(value).__name__ in ("Random", "RandomState"):
+        names = (name for name in ("random", "numpy.random") if name in sys.modules)
+        return next(((_shared, (name,)) for name in names if value is _shared(name)), None)
+    if type(value).__name__.startswith("TRandom") and kind_of(type(value)) and value == _shared("ROOT.gRandom"):
+        return _shared, ("ROOT.gRandom",)
+    return None
+
+
+def give_away(call: object) -> tuple[object, ...]:
+    """Return the generators among a call's arguments that no call has had. Each may go on with its stream in that."""
+    arguments = [*call.args, *call.keywords.values()] if isinstance(call, functools.partial) else []
+    for _ in range(3):  # a batch is a list of tuples
+        nested = [one.values() if type(one) is dict else one for one in arguments if type(one) in (dict, list, tuple)]
+        arguments = [*(one for one in arguments if type(one) not in (dict, list, tuple)), *itertools.chain(*nested)]
+    kinds = {kind for kind in set(map(type, arguments)) if kind_of(kind) or "numpy.random" in str(kind.__module__)}
+    new = {id(one): one for one in arguments if type(one) in kinds and id(one) not in _given and not reduce(one)}
+    _given.update(new)
+    return tuple(new.values())
+
+
+def shared(uses_root: bool) -> Iterator[tuple[str, Any]]:
+    """Seed the shared generators anew, and yield them. Then no two jobs draw alike even where no mark could tell."""
+    for name in ("random", "numpy.random", *("ROOT.gRandom", "RooRandom") * uses_root):
+        with suppress(ImportError, AttributeError):  # which is an error only if the functions use it
+            one = _shared(name)
+            if name.islower():  # ROOT's are seeded as they are marked
+                one.seed(None if name == "random" else list(os.urandom(16)))
+            yield name, one._bit_generator if name == "numpy.random" else one
+
+
+def note_seeding() -> None:
+    """Have Python's generators record a call of `seed`, which otherwise leaves no trace. It precedes all imports."""
+
+    def seed(self: Any, *arguments: Any, **options: Any) -> None:
+        vars(self).pop("_tess_mark", None)
+        _seed(self, *arguments, **options)
+
+    random.Random.seed = seed  # type: ignore[method-assign]
+    random.seed = _shared("random").seed
+
+
+def _recorded_seed(one: Any) -> object:
+    """Of ROOT's, only a TRandom3 keeps its seed. Its GetSeed gives a part of the state instead."""
+    is_kept = one.ClassName() == "TRandom3"
+    return is_kept and json.loads(str(sys.modules["ROOT"].TBufferJSON.ConvertToJSON(one)))["fSeed"]
+
+
+def mark(one: Any) -> Callable[[], bool]:
+    """Return what tells whether a generator has since been drawn from, and not seeded."""
+    if (package := kind_of(type(one))) == "random":
+        one._tess_mark = one.getstate()
+        return lambda: vars(one).get("_tess_mark", one.getstate()) != one.getstate()
+    if package == "ROOT":
+        one.SetSeed(seed := 1 + int.from_bytes(os.urandom(4)) // 2)
+        coming = one.Rndm(), one.Rndm()
+        one.SetSeed(seed)
+        return lambda: (one.Rndm(), one.Rndm()) != coming and _recorded_seed(one) in (False, seed)
+    if is_legacy := type(one).__name__ == "MT19937":  # RandomState.seed takes away its SeedSequence, so it gets one
+        state = one.state
+        one.__init__(one._seed_seq or 0)
+        one.state = state
+    before = pickle.dumps(one.state)
+    return lambda: pickle.dumps(one.state) != before and not (is_legacy and one._seed_seq is None)
 
 
 @contextmanager
-def giving(call: object) -> Iterator[None]:
-    """Let a spawned generator keep its stream in the first call that has it as an argument. Others would repeat it."""
-    given = (*call.args, *call.keywords.values()) if isinstance(call, functools.partial) else ()
-    parts = (part for one in given for part in (one if type(one) is tuple else [one]))
-    streams = (part for part in parts if type(part) is getattr(sys.modules.get("numpy.random"), "Generator", None))
-    spawned = {id(one): one for one in streams if getattr(one._bit_generator._seed_seq, "spawn_key", ())}
-    token = _own_streams.set(frozenset(spawned.keys() - _given.keys()))
-    _given.update(spawned)
+def noting_entropy() -> Iterator[list[int]]:
+    """Yield a list that grows whenever numpy or `secrets` takes a seed from the system, so that no run can repeat."""
+    taken, real = list[int](), vars(random)["_urandom"]
+
+    def noting(size: int) -> object:
+        taken.append(size)
+        return real(size)
+
+    vars(random)["_urandom"] = noting
     try:
-        yield
+        yield taken
     finally:
-        _own_streams.reset(token)
-
-
-def _shared(module: str) -> object:
-    """Return the generator that a module's own functions draw from."""
-    return importlib.import_module(module).shuffle.__self__
-
-
-def is_shared(reduced: tuple[Any, ...]) -> bool:
-    return reduced[0] in (_shared, rootrandom.shared)
-
-
-def _fresh(kind: type, bits: type) -> object:
-    return kind(bits())
-
-
-def _spawning_anew(kind: type, entropy: int, pool_size: int) -> object:
-    """Return a SeedSequence that is the caller's, but whose next children no other job has."""
-    return kind(entropy, pool_size=pool_size, n_children_spawned=random.SystemRandom().getrandbits(31))
-
-
-def _refuse(what: str) -> NoReturn:
-    raise pickle.PicklingError(f"{what}, so jobs may or may not be meant to draw alike: make it inside the function")
-
-
-class _Unseeded(random.Random):
-    """It may have had a seed or none, and gives no numbers until the job seeds it."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._has_seed = False
-
-    def seed(self, *arguments: Any, **options: Any) -> None:
-        super().seed(*arguments, **options)
-        self._has_seed = True
-
-    def setstate(self, state: tuple[Any, ...]) -> None:
-        super().setstate(state)
-        self._has_seed = True
-
-    def _check(self) -> None:
-        if not self._has_seed:
-            _refuse("your code does not show whether a random.Random has a seed")
-
-    def random(self) -> float:
-        self._check()
-        return super().random()
-
-    def getrandbits(self, k: int, /) -> int:
-        self._check()
-        return super().getrandbits(k)
-
-
-def _is_from_its_seed(bits: Any) -> bool:
-    """Tell whether a bit generator's state comes from the seed that it records. One that was set does not."""
-    state, first = bits.state["state"], type(bits)(bits._seed_seq).state["state"]
-    same = {key: sys.modules["numpy"].array_equal(state[key], first[key]) for key in state}
-    if stream := {"PCG64": "inc", "PCG64DXSM": "inc", "Philox": "key"}.get(type(bits).__name__):  # no draw changes it
-        return bool(same[stream])
-    if not all(same.values()):
-        _refuse(f"numpy's {type(bits).__name__} generator has no seed, and was either drawn from or given a state")
-    return True
-
-
-def _is_systems(entropy: object) -> bool:
-    return type(entropy) is int and 96 < entropy.bit_length() <= 128  # numpy takes 128 bits from it
-
-
-def _seed(call: ast.Call, names: dict[str, Any]) -> object:
-    given = [*call.args, *(keyword.value for keyword in call.keywords)]
-    match given:
-        case []:
-            return None
-        case [ast.Constant(value=value), *_]:
-            return value
-        case [ast.Name(id=name) | ast.Attribute(value=ast.Name(id=name)) as seed, *_] if name in names:
-            value = inspect.getattr_static(names[name], seed.attr, ...) if type(seed) is ast.Attribute else names[name]
-            return value if type(value) in (int, str, type(None)) else _UNKNOWN
-    return _UNKNOWN
-
-
-class Generators:
-    def __init__(self, own: dict[str, ModuleType]) -> None:
-        self._own = own
-
-    @functools.cached_property
-    def _calls(self) -> list[tuple[str, object]]:
-        """Return the name and the seed of each call in the user's code, but for those of the libraries' generators."""
-        found = []
-        for text, names in modules.session_texts(self._own):
-            with suppress(SyntaxError):  # in a notebook's cell
-                calls = (node for node in ast.walk(ast.parse(text)) if isinstance(node, ast.Call))
-                found += [(ast.unparse(call.func), _seed(call, names)) for call in calls]
-        return [(name.rpartition(".")[2], seed) for name, seed in found if not name.endswith(_SHARED_SEEDS)]
-
-    def _seeds(self, *makers: str) -> set[object]:
-        return {seed for name, seed in self._calls if name in makers}
-
-    def _all_have_seeds(self, *makers: str) -> bool:
-        return bool(seeds := self._seeds(*makers)) and seeds.isdisjoint({None, _UNKNOWN})
-
-    def _of_root(self, value: Any) -> Any:
-        root = sys.modules["ROOT"]
-        if root.addressof(value) == root.addressof(root.gRandom):
-            return rootrandom.shared, ("gRandom",)
-        seeds = {seed for name, seed in self._calls if name.startswith("TRandom") or name == "SetSeed"}
-        recorded = rootrandom.recorded_seed(value)
-        if (0 not in seeds and not (recorded and _UNKNOWN in seeds)) or (recorded and recorded in seeds):
-            return None
-        known = [seed for seed in (recorded, *seeds) if type(seed) is int and seed > 0]
-        if any(rootrandom.comes_from(value, seed) for seed in (known[:1] if recorded else [None, *known])):
-            return None
-        if _UNKNOWN in seeds and (0 not in seeds or not recorded):
-            doubt = f"your code does not show whether a {value.ClassName()} had a seed"
-            warnings.warn(f"{doubt}, so it is taken to have no seed", Unchecked, stacklevel=1)
-        return rootrandom.fresh, (value.ClassName(),)
-
-    def reduce(self, value: Any) -> Any:
-        """Return how to pickle a generator that must not keep its state, or None."""
-        kind = type(value)
-        if id(value) in _own_streams.get():
-            return None
-        if "ROOT" in sys.modules and rootrandom.is_generator(value):
-            return self._of_root(value)
-        for name in ("random", "numpy.random") if kind.__name__ in ("Random", "RandomState") else ():
-            if name in sys.modules and value is _shared(name):
-                return _shared, (name,)
-        if kind is random.Random and not self._all_have_seeds("Random"):
-            if self._seeds("Random") == {None} and not self._seeds("seed", "setstate"):
-                return kind, ()
-            return None if twister.shows_seed(value) else (_Unseeded, ())
-        if str(kind.__module__).startswith("numpy.random") and None in self._seeds(kind.__name__):
-            sequence = getattr(value, "_seed_seq", value)  # of a bare bit generator, or a bare SeedSequence
-            if _is_systems(entropy := getattr(sequence, "entropy", None)) and entropy not in self._seeds(kind.__name__):
-                if sequence is value:
-                    return None if value.spawn_key else (_spawning_anew, (kind, entropy, value.pool_size))
-                is_divided = sequence.spawn_key or self._seeds("jumped", "advance")  # by the user, among the jobs
-                return (kind, ()) if not is_divided and _is_from_its_seed(value) else None
-        if kind.__name__ in ("Generator", "RandomState") and kind.__module__.startswith("numpy.random"):
-            bits = value._bit_generator
-            makers = ("default_rng", "SeedSequence", "RandomState", type(bits).__name__)
-            entropy = getattr(bits._seed_seq, "entropy", None)
-            if entropy is None and self._seeds("seed") == {None} == self._seeds("RandomState", "set_state"):
-                return _fresh, (kind, type(bits))
-            if _is_systems(entropy) and entropy not in self._seeds(*makers):
-                if _is_from_its_seed(bits):
-                    if _UNKNOWN in (seeds := self._seeds(*makers)) and None not in seeds:
-                        doubt = f"your code does not show whether a {makers[-1]} had a long seed or none"
-                        if id(value) in kept.held(self._own):  # so that the job uses its import's
-                            _refuse(doubt)
-                        warnings.warn(f"{doubt}, so it is taken to have no seed", Unchecked, stacklevel=1)
-                    return _fresh, (kind, type(bits))
-                if not self._all_have_seeds(*makers):
-                    _refuse(f"your code does not show whether a {makers[-1]} that jumped or got a state had a seed")
-        return None
+        vars(random)["_urandom"] = real

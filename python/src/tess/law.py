@@ -15,7 +15,7 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import as_completed
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import law
 import luigi
@@ -69,22 +69,23 @@ class _Branch(NamedTuple):
         return cls(type(task), task.param_kwargs, data, inputs + outputs, paths, lawfiles.pack(paths), links)
 
     def as_call(self) -> Any:
-        vars(call := functools.partial(_run, self))[parcel.BRINGS] = self.paths
+        vars(call := functools.partial(_run, self))[parcel.BRINGS] = [*self.paths, *self.targets]
         return call
 
     def check(self, task: Any) -> None:
-        other = comparing.difference(comparing.flatten(task.branch_data), self.data)
+        other = min(comparing.differing(comparing.flatten(task.branch_data), self.data).values(), default=None)
         for here, at_home in itertools.zip_longest(_local([task.input(), task.output()]), self.targets):
             other = other or (None if here == at_home else f"its target {at_home} is {here}")
         if other:
             raise RuntimeError(f"the branch differs in a job: {other}. Put what decides that in send or env")
 
 
-def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
-    """Return the outputs that the branch has written, and the names of those that it has removed."""
+def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str], dict[str, bytes]]:
+    """Return the outputs that it has written, the names of those that it has removed, and digests to compare."""
     _Proxy.is_asking = True  # of every workflow, since a job has no use for the other branches
     places.make_room(branch.targets + branch.paths)
     lawfiles.unpack(branch.packed, branch.paths)
+    cast(Any, luigi.task_register.Register).clear_instance_cache()  # so that the session too makes it anew
     task = branch.kind(**branch.parameters)
     branch.check(task)
     before = lawfiles.stamps(outputs := _local(task.output()), branch.paths)
@@ -104,7 +105,7 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str]]:
     anew = {Path(path) for path, old in links.items() if not os.fstat(old).st_nlink}
     removed = [name for name in before if name not in after or lawfiles.path_of(name, outputs) in anew]
     removed += [name for name, old in before.items() if type(old) is str and after.get(name, old) != old]
-    return lawfiles.pack(outputs, unchanged, branch.paths), removed
+    return (packed := lawfiles.pack(outputs, unchanged, branch.paths)), removed, lawfiles.digests(packed, outputs)
 
 
 class _Runs:
@@ -156,7 +157,7 @@ class _Runs:
         return pickle.loads((self._folder / str(branch.branch)).read_bytes())
 
     def _take(self, branch: Any, future: Any, seen: dict[str, lawfiles.Stamp]) -> None:
-        (packed, removed), outputs = future.result(), _local(branch.output())
+        (packed, removed, _), outputs = future.result(), _local(branch.output())
         if given := self._waiting.get(branch, set()):
             old, new = self._written[branch], lawfiles.digests(packed, outputs, given)
             self._steady |= {file for file in old.items() & new.items() if lawfiles.is_as_seen(*file, seen)}
@@ -239,7 +240,7 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
         branches, shared, errors = self._incomplete(), _shared(self.task), list[Exception]()
         total = len(self.task.get_branch_map())
         done = itertools.count(total - len(branches) + 1)
-        grid = Executor(**{"name": self.task.task_family, **self.task.tess_options(), "check": False})
+        grid = Executor(**{"name": self.task.task_family, **self.task.tess_options()})
         grid._prelude = pickle.dumps(lawconfig.Configuration())
         try:
             with tempfile.TemporaryDirectory() as folder:

@@ -118,11 +118,11 @@ def overwritten(packed: bytes, paths: list[str], shared: Container[str], seen: d
     return {str(path) for name, path, top in there if path.stat().st_size and stamp(path, top) != seen.get(name)}
 
 
-def digests(packed: bytes, paths: list[str], wanted: Container[str]) -> dict[str, bytes]:
+def digests(packed: bytes, paths: list[str], wanted: Container[str] | None = None) -> dict[str, bytes]:
     with tarfile.open(fileobj=io.BytesIO(packed)) as archive:
         entries = {str(path_of(entry.name, paths)): entry for entry in archive if entry.isfile()}
-    spans = {path: slice(e.offset_data, e.offset_data + e.size) for path, e in entries.items() if path in wanted}
-    return {path: hashlib.sha256(packed[span]).digest() for path, span in spans.items()}
+    spans = {path: slice(e.offset_data, e.offset_data + e.size) for path, e in entries.items()}
+    return {path: hashlib.sha256(packed[at]).digest() for path, at in spans.items() if wanted is None or path in wanted}
 
 
 def is_as_seen(path: str, digest: bytes, seen: dict[str, Stamp]) -> bool:

@@ -3,16 +3,16 @@
 So the names come back with the result, and nothing about the caller's folders has to be uploaded.
 """
 
-import functools
 import glob
 import os
 import re
 import sys
+import tempfile
+import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from typing import Any, TypeAlias
 
-from tess import shell
 from tess.places import Layout, is_within
 
 Lack: TypeAlias = tuple[str, frozenset[str], int]
@@ -23,6 +23,8 @@ _STATE = ["/dev", "/proc", "/sys", sys.prefix, sys.base_prefix]
 _MACHINES = re.compile(r"/(s?bin|boot|cvmfs|etc|job|lib(64)?|nix|opt|run|snap|usr|var/(cache|lib|run))(/|$)")
 # Packages look for these whatever their caller does.
 _PROBED = re.compile(r"/(\.[^./][^/]*|__pycache__|matplotlibrc|rootlogon\.(C|py)|pyproject\.toml|setup\.cfg)(?=/|$)")
+# What Python and ROOT compile from a source, and make again when they need it.
+_COMPILED = re.compile(r"\.(pyc|so|pcm|nb[ci])$|_(C|cc|cpp|cxx|h)\.d$|/AutoDict_")
 # These list a folder for a pattern, a module or a mount, and not for all that is in it.
 _SEARCHERS = re.compile(r"glob |tess\.places |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)")
 
@@ -37,36 +39,50 @@ class Ledger:
         self.names, self._starts = set[str](), set[str]()
         self.whole = [*_STATE, *(os.path.join(layout.working, file) for file in code if file)]
         self.whole += [path for path in layout.sent if os.path.exists(path)]
+        self.brought: list[str] = []  # the paths that the function itself takes there and back
         self.imported, self.kept = set[Lack](), set[Lack]()  # what the imports lacked, and those of it that count
         self._records: set[tuple[str, str]] = set()
-        self._expected = set[str]()  # the patterns of the latest command, which count once their folder is listed
-        # These are listed for a module or a pattern. ROOT and other Pythons do that with the first ones as they start.
-        self._searched = {layout.working, *(os.path.dirname(path) for path in layout.sent if path.endswith(".py"))}
-        self._listed_at_starts, self._start = self._searched.copy(), os.getcwd()
-        self.gap = "" if self._file.startswith("/") else "a job ran on a machine that does not trace names"
-        self._is_traced = not self.gap
+        self._searched: set[str] = set()  # the folders that have been listed for a module or a pattern
+        # ROOT and other Pythons list these as they start.
+        self._listed_at_starts = {layout.working, *(os.path.dirname(p) for p in layout.sent if p.endswith(".py"))}
+        self._has_begun, self._made_ns = False, time.time_ns() - 10**8  # a file's clock ticks coarsely
+        self._set_up: dict[str, object] = {}  # the stamps of the files that were written before the first call
+        self.variables = set[str]()  # those of the environment that were looked for in vain
+        self.is_traced, self.gap = self._file.startswith("/"), ""
         self.lacks(forget=True)
-        for name in () if self._is_traced else ("stat", "lstat", "access"):
-            self._watch(name)
         sys.addaudithook(self._audit)
         sys.meta_path.append(self)
 
-    def _watch(self, name: str) -> None:
-        """Without a tracer, see at least what Python looks for. These functions of os have no audit event."""
+    def begin(self) -> None:
+        """From now on the function runs, and a listing counts whoever makes it. ROOT makes some as it starts."""
+        self._anew()
+        self._has_begun = True
+        self._set_up = {path: _stamp(path) for kind, path in self._records if kind == "W"}
+        missed, look_up = self.variables, type(os.environ).__getitem__
 
-        @functools.wraps(original := getattr(os, name))
-        def watched(path: Any, *arguments: Any, **options: Any) -> Any:
-            if options.get("dir_fd") is None:
-                self._looked("M", path)
-            return original(path, *arguments, **options)
+        class Environment(type(os.environ)):  # type: ignore[misc]
+            def __getitem__(self, name: str) -> str:
+                try:
+                    return look_up(self, name)
+                except KeyError:
+                    missed.add(name)
+                    raise
 
-        for able in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids):
-            able.update([watched] * (original in able))
-        setattr(os, name, watched)
+        os.environ.__class__ = Environment
 
-    def _looked(self, kind: str, path: Any) -> None:
-        with suppress(TypeError, OSError):  # it is a descriptor, or the working folder has gone
-            self._records.add((kind, os.path.abspath(os.fsdecode(path))))
+    def _anew(self) -> None:
+        self._read()
+        self._searched.clear()
+        os.path.exists(_ANEW)
+
+    def left(self) -> Iterator[str]:
+        """Yield the caller's names for the files that calls have written and left, but for scratch and caches."""
+        self._read()
+        temporary = [tempfile.gettempdir(), *self.brought]
+        for path in sorted(path for kind, path in self._records if kind == "W" and not is_within(path, temporary)):
+            is_new = (stamp := _stamp(path)) and stamp != self._set_up.get(path) and stamp[0] >= self._made_ns
+            if is_new and not _COMPILED.search(path) and not self._is_probed(theirs := self._at_home(path)):
+                yield theirs
 
     def note(self, text: object) -> None:
         """Take note of a user's text. Packages try many names, and those count only if the user has them too."""
@@ -85,41 +101,35 @@ class Ledger:
                     self.gap = f"a job's names were not all traced: {record[1:]}"
                 elif "/$ORIGIN/" in record:  # ROOT takes libraries' search paths, such as $ORIGIN/../src, as they stand
                     continue
-                elif record[0] != "F" and self._theirs(record[1:]):
-                    self._records.add((record[0], path := os.path.normpath(record[1:])))
-                    if record[0] == "L":
-                        self._records |= {("G", p) for p in self._expected if os.path.dirname(p) == glob.escape(path)}
+                elif record[0] == "W":
+                    self._records.add(("W", os.path.normpath(record[1:])))
+                elif record[0] != "F" and self._counts(record[0], self._theirs(record[1:])):
+                    self._records.add((record[0], os.path.normpath(record[1:])))
 
-    @contextmanager
-    def deaf(self) -> Iterator[None]:
-        """Leave out what is looked for meanwhile."""
-        self._read()
-        records = self._records.copy()
-        try:
-            yield
-        finally:
-            os.path.exists(_ANEW)
-            self._read()
-            self._records = records
+    def _counts(self, kind: str, listed: str | None) -> bool:
+        """A listing counts unless it was for a module or a pattern. A spawned Python makes some for its imports."""
+        if kind != "L" or not listed:
+            return bool(listed)
+        has_spawned = {"multiprocessing.popen_spawn_posix", "multiprocessing.forkserver"} & sys.modules.keys()
+        is_for_start = listed in self._listed_at_starts and (has_spawned or not self._has_begun)
+        return not is_for_start and listed not in self._searched
 
     def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
         """The tracer sees that a folder is listed, but not for which of its names."""
         if event in ("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"):
             self._records.add(("G", _pattern(event, arguments)))
-        elif event in ("os.system", "subprocess.Popen"):
-            if (patterns := shell.patterns(event, arguments)) or self._expected:
-                self._read()
-                self._expected = patterns
-                os.path.exists(_ANEW)
+        elif event in ("os.system", "subprocess.Popen") and self._searched:
+            self._anew()
         elif event == "open" and arguments[2] & (os.O_CREAT | os.O_ACCMODE) == os.O_CREAT | os.O_WRONLY:
-            self._looked("W", arguments[0])  # even if that fails, as for a log whose folder is only at home
-        elif event in ("open", "os.mkdir") and not self._is_traced:
-            self._looked("W" if event != "open" or arguments[2] & os.O_CREAT else "M", arguments[0])
+            with suppress(TypeError, OSError):  # it counts even if it fails, as for a log whose folder is only at home
+                self._records.add(("W", os.path.abspath(os.fsdecode(arguments[0]))))
         elif event in ("os.listdir", "os.scandir") and not isinstance(arguments[0], int):
             folder, caller = os.path.abspath(os.fsdecode(arguments[0] or ".")), sys._getframe(1)
-            asker = f"{caller.f_globals.get('__name__')} {caller.f_code.co_name}"
-            is_search = _SEARCHERS.match(asker)
-            self._searched.add(self._at_home(folder)) if is_search else self._records.add(("l", folder))
+            if not _SEARCHERS.match(f"{caller.f_globals.get('__name__')} {caller.f_code.co_name}"):
+                self._records.add(("L", folder))
+            elif self._theirs(folder):
+                self._read()  # since an earlier listing was not for this
+                self._searched.add(self._at_home(folder))
 
     def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None, /) -> None:
         """Note a module that no other finder has."""
@@ -135,40 +145,27 @@ class Ledger:
     def _theirs(self, path: str) -> str | None:
         """Return the caller's path for one of the job's, unless a difference there says nothing about the result."""
         path = self._at_home(os.path.normpath(path))
-        if is_within(path, self.whole) or path in ("", "/", "/tmp", "/var/tmp"):
+        if is_within(path, self.whole + self.brought) or path in ("", "/", "/tmp", "/var/tmp"):
             return None
         if _MACHINES.match(path) and not (self._working != "/" and is_within(path, [self._working])):
             return path if path.startswith(tuple(self._starts)) else None
+        return None if self._is_probed(path) else path
+
+    def _is_probed(self, path: str) -> bool:
         probed = _PROBED.search(path, len(os.path.commonpath([path, self._working]).rstrip("/")))
-        return path if not probed or probed[1] in self.names else None
+        return bool(probed and probed[1] not in self.names)
 
     def lacks(self, forget: bool = False) -> set[Lack]:
         self._read()
-        records, searched = self._records.copy(), self._searched.copy()
+        records = self._records.copy()
         try:
-            return self.kept.union(self._judge(records, searched))
+            return self.kept.union(self._judge(records))
         finally:
             os.path.exists(_ANEW) if forget else None
             self._read()  # what this itself has looked at
-            self._records, self._searched = set() if forget else records, searched
+            self._records = set() if forget else records
 
-    def left(self, names: Iterable[str]) -> dict[str, str]:
-        """Return those of some files that the job has written, by the caller's paths."""
-        written = {self._at_home(path): path for kind, path in self._records if kind == "W"}
-        with suppress(OSError):  # the working folder has gone
-            named = {self._at_home(os.path.abspath(name)) for name in names} if written else set()
-            return {path: written[path] for path in sorted(named & written.keys()) if os.path.isfile(written[path])}
-        return {}
-
-    def possible_lacks(self) -> set[Lack]:
-        """Return what the job had of the folders that were listed for an unknown purpose, or may have been."""
-        self._read()
-        listed = {path for kind, path in self._records if kind == "L"} if self._is_traced else {self._start}
-        with self.deaf():
-            folders = {("l", path) for path in listed if self._at_home(path) in self._listed_at_starts}
-            return set(self._judge(folders, set()))
-
-    def _judge(self, records: set[tuple[str, str]], searched: set[str]) -> Iterator[Lack]:
+    def _judge(self, records: set[tuple[str, str]]) -> Iterator[Lack]:
         made = {path for kind, path in records if kind == "W"}  # a run at home may have left the like there
         for kind, path in records:
             if kind == "W" or not (theirs := self._theirs(path)):
@@ -177,10 +174,17 @@ class Ledger:
                 yield glob.escape(theirs), frozenset(), 0
             elif kind == "G":
                 yield theirs, frozenset(self._at_home(os.path.normpath(p)) for p in glob.glob(path, recursive=True)), 0
-            elif (kind == "l" or (kind == "L" and theirs not in searched)) and path not in made:
+            elif kind == "L" and path not in made:
                 with suppress(OSError):
                     found = frozenset(os.path.join(theirs, name) for name in os.listdir(path))
                     yield os.path.join(glob.escape(theirs), "*"), found, os.stat(path).st_ino
+
+
+def _stamp(path: str) -> tuple[int, int] | None:
+    with suppress(OSError):
+        if os.path.isfile(path) and not os.path.islink(path):
+            return os.stat(path).st_ctime_ns, os.stat(path).st_size
+    return None
 
 
 def _pattern(event: str, arguments: tuple[Any, ...]) -> str:

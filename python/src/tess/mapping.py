@@ -1,8 +1,6 @@
 """tess.map: a function over every entry of a dataset, reduced on the grid."""
 
 import math
-import os
-import sys
 import tempfile
 import time
 import warnings
@@ -10,36 +8,29 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Integral
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeVar, Unpack, cast
+from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
-from tess import chunk, parcel
-from tess.command import Error, UsageError, run
+from tess import checking, chunk, ledger, parcel
+from tess.command import Error, Unchecked, UsageError, run
+from tess.parcel import RESULT
+from tess.partial import ADDS, Gleanings
+from tess.results import parts
 from tess.task import Inputs, Needs, Options, Task, TaskFailed, flags, merge, submit
-
-if TYPE_CHECKING:  # the rest come late, so that a program that only calls steps() needs neither numpy nor cloudpickle
-    from tess.checking import Caller
-    from tess.partial import Gleanings
+from tess.witness import Evidence
 
 T = TypeVar("T")
 
-RESULT = "result.pickle"
 # Jobs are large, since the grid cuts them to fit its slots and each costs a merge.
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
-# Has glibc keep the memory of one chunk's arrays for the next, instead of faulting it in again.
-ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20)}
-# A set of texts then has one order in all jobs, and pilots record the names that they miss.
-VARIABLES = {**ALLOCATOR, "PYTHONHASHSEED": "0", "TESS_LEDGER": "1"}
+# The options of submit that a map sets itself, or that mean nothing for one.
+_NOT_TAKEN = {"output", "entries", "stream", "stay_up", "merge", "count", "slices", "checkpoint", "save_signal", "file"}
 MOST_FORKS = 256
 MOST_COLUMN_BYTES = 64 << 10
 
 # By task, the classes that went with its functions. Its results are made of these, and not of copies.
 _classes: dict[int, dict[str, type]] = {}
-_callers: dict[int, "Caller"] = {}
-_gleanings: dict[int, "Gleanings"] = {}
-
-
-class Unchecked(UserWarning):
-    """A result could not be compared with what the function gives at home."""
+_callers: dict[int, checking.Caller] = {}
+_gleanings: dict[int, Gleanings] = {}
 
 
 class Partial(NamedTuple, Generic[T]):
@@ -89,8 +80,6 @@ class MapTask(Task, Generic[T]):
 
     def partials(self, *, reduce: Callable[[T, T], T] | None = None) -> dict[str, Partial[T]]:
         """Return the same for each dataset or variation. Raise TaskFailed if the task has failed."""
-        from tess.partial import Gleanings
-
         gleanings = _gleanings.setdefault(self.id, Gleanings(self.id, RESULT))
         state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
         if state == "failed":
@@ -130,10 +119,6 @@ class MapTask(Task, Generic[T]):
         progress: bool = True,
     ) -> dict[str, T]:
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
-        from tess.ledger import unseen
-        from tess.results import Reader
-        from tess.witness import Evidence
-
         self._wait(timeout, progress, None)  # get gives the warnings
         results: dict[str, T] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
@@ -142,10 +127,7 @@ class MapTask(Task, Generic[T]):
             for job, name in zip(manifest["jobs"], _names(manifest["jobs"]), strict=True):
                 if not (path := Path(folder, str(job["job"]), RESULT)).exists():
                     continue
-                values = (reader := Reader(path.read_bytes(), classes)).load()
-                evidence.add(own := reader.evidence())
-                evidence.gaps.add(own.doubt())
-                for value in values:
+                for value, _ in parts(path, classes, evidence):
                     if name in results:
                         raise Error(
                             f"each job of task {self.final_id} has only its share: use MapTask({self.id}, reduce_id), "
@@ -156,16 +138,13 @@ class MapTask(Task, Generic[T]):
             warnings.warn(f"no file of task {self.id} has the optional {absent}", stacklevel=3)
         if not check:
             return results
-        caller, doubt = _callers.get(self.id), f"the result of task {self.id} may be wrong, since"
-        if lack := caller.unseen(evidence.lacks) if caller else next(unseen(evidence.lacks), None):
-            raise TaskFailed(f"{doubt} the job cannot see {lack}, which it looked for and is here: put it in send=")
-        gone = "only the session that called tess.map can compare it" * bool(evidence.witnesses)
-        wrong, gap = caller.verdict(self.id, evidence) if caller else ("", gone)
-        if wrong := wrong or evidence.flaw():
-            raise TaskFailed(f"{doubt} {wrong}")
-        if evidence.reached.difference(*(seen.reached for seen in evidence.witnesses)):
-            evidence.gaps.add("not all ranges that reached new code could be sent home")
-        if gaps := "; ".join(sorted({*evidence.gaps, gap} - {""})):
+        caller = _callers.get(self.id)
+        unseen = caller.unseen(evidence.lacks) if caller else ledger.unseen(evidence.lacks)
+        wrong = checking.lacking(evidence, unseen, caller.variables if caller else set())
+        verdict = caller.verdict(self.id, evidence) if caller and not wrong else checking.Verdict(wrong)
+        if wrong := verdict.wrong or verdict.kept or min(evidence.faults, default=""):
+            raise TaskFailed(f"the result of task {self.id} may be wrong, since {wrong}")
+        if gaps := "; ".join(sorted({*evidence.gaps, verdict.doubt} - {""})):
             warnings.warn(f"the result of task {self.id} is unchecked: {gaps}", Unchecked, stacklevel=3)
         return results
 
@@ -199,20 +178,20 @@ def _hint(names: list[str] | None) -> str | None:
 
 
 def map(
-    fn: Callable[..., T],
+    fn: Callable[..., Any],
     dataset: str | Sequence[str] | None = None,
     tree: str = "Events",
     columns: str | Sequence[str] | None = None,
-    reduce: Callable[[T, T], T] | None = None,
+    reduce: Callable[[Any, Any], Any] | None = None,
     software: str | None = None,
     *,
     optional: str | Sequence[str] = (),
     setup: Callable[[], object] | None = None,
-    check: bool = True,
+    check: bool | float = True,
     python: str | None = None,
     chunk_size: int | str | None = None,
     **options: Unpack[Inputs],
-) -> MapTask[T]:
+) -> MapTask[Any]:
     """Call `fn` on every range of a dataset's events, and join what it returns. Returns at once.
 
     Args:
@@ -222,21 +201,23 @@ def map(
         tree: The TTree or RNTuple in each file.
         columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, all.
             A function that reads `chunk.url` itself may ask for none, with [].
-        reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative. By default numbers,
-            histograms and arrays of a fixed shape are added, mappings are added by key, and lists are joined.
+        reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative. Without it,
+            histograms, Counters, sets and dictionaries join themselves, and anything else must be wrapped in
+            tess.Sum, Max, Min, Same or Concat.
         software: An environment from `tess software add`, with uproot and this version of Python.
         optional: Further columns, which are read from the files that have them, as only simulation has genWeight.
         setup: Runs here, now, and once in each job's process. It makes packages' settings, and what cannot be sent.
-        check: Have `result()` repeat a few ranges in a fork of this process, and refuse if a job's answer differs.
-            Jobs also try a range whole and in parts, and it refuses numbers that do not add up, such as a constant.
+        check: Have `result()` repeat a few ranges in a fork of this process, for about two seconds at most, and refuse
+            if a job's answer differs. A number allows so many seconds, and asks for a warning if they do not do.
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.
         options: Those of `submit` that apply, such as `memory`, `after`, `reuse`, `sample` and `skip_failed`.
             A friend named f is `events.f`, and its columns are asked for as "f.x".
     """
-    from tess import checking, partial, sending
-
+    if refused := ", ".join(sorted(options.keys() & _NOT_TAKEN)):
+        raise UsageError(f"tess.map does not take {refused}: only what the function returns comes home, so use submit")
+    is_checked = bool(checking.seconds_of(check))
     if not callable(fn) or not all(given is None or callable(given) for given in (reduce, setup)):
         raise UsageError("fn, reduce and setup must be functions")
     if dataset is None and "input_task" not in options:
@@ -244,7 +225,7 @@ def map(
     names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
     if names == [] and not chunk.is_wanted(fn):
         raise UsageError("columns is empty: name one, or leave it out for all")
-    starts_small = check and chunk_size is None and "entries_per_step" not in options
+    starts_small = is_checked and chunk_size is None and "entries_per_step" not in options
     if chunk_size is None:
         chunk_size = options.get("entries_per_step") or "20 MB"
     if not isinstance(chunk_size, str):
@@ -255,15 +236,13 @@ def map(
         raise UsageError('with_ and friend take a dictionary, such as {"model": "DATASET"} or {"model": task}')
     some, friends = (optional,) if isinstance(optional, str) else tuple(optional), tuple(options.get("friend", ()))
     reading = parcel.Reading(tree, names, chunk_size, starts_small, some, friends)
-    work = parcel.Work(fn, reduce, setup, reading, check, chunk.is_wanted(fn), bool(options.get("deliver")))
+    work = parcel.Work(fn, setup, is_checked, reading, reduce, chunk.is_wanted(fn))
     if not work.takes_chunk and (options.get("each") or options.get("with_")):
         raise UsageError("with each= or with_=, the function needs a parameter named chunk, as in fn(events, chunk)")
     about = ["{tess.step}"] * bool(work.takes_chunk or friends)
     about += [f"{name}={{{name}}}" for name in (*options.get("with_", ()), *friends)]
-    python = python or ("python3" if software or "image" in options else os.path.abspath(sys.executable))
-    join = [python, parcel.NAME, "reduce" if reduce else partial.ADDS, "{output}", "{parts}"]
-    send = options.get("send") or []
-    sent = [os.fsdecode(path) for path in ([send] if isinstance(send, str | os.PathLike) else send)]
+    python, send = parcel.interpreter(python, software, options), parcel.paths(options.get("send"))
+    join = [python, parcel.NAME, "reduce" if reduce else ADDS, "{output}", "{parts}"]
     given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}", "preview": True}
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
@@ -272,26 +251,24 @@ def map(
     delivery = {name: given.pop(name, None) for name in ("deliver", "drop_copies")}  # is of the joined result
     if any(value not in (None, False) for value in delivery.values()):  # so that a refusal comes before any job runs
         run("submit", "--dry-run", *flags(delivery), "--", "true")
-    given["env"] = {**VARIABLES, **options.get("env", {})}
+    given |= parcel.traced(options)
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     given["columns"] = _hint(names and [_within(name, friends) for name in (*names, *some)])
-    application, contents = parcel.write(work, sent, repeatable=bool(options.get("key") or options.get("reuse")))
+    sent, members = parcel.pickled(work, send, repeatable=bool(options.get("key") or options.get("reuse")))
     if setup:  # only now, since a job runs it on what was sent
         setup()
-    caller = checking.Caller(contents, options.get("env", {}))
+    caller = checking.Caller(sent, options.get("env") or {}, bool(options.get("with_")))
     with tempfile.TemporaryDirectory() as folder:
-        Path(folder, parcel.NAME).write_bytes(application)
-        given["send"] = [Path(folder, parcel.NAME), *sent]
+        Path(folder, parcel.NAME).write_bytes(parcel.application(members))
+        given["send"] = [Path(folder, parcel.NAME), *send]
         task = submit(
             [python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}", *about], **cast(Options, given)
         )
-    with sending.lock:
-        if check:
-            caller.leave_fork(work, application)
-        _classes[task.id], _callers[task.id] = contents.classes, caller
-        _gleanings[task.id] = partial.Gleanings(task.id, RESULT, reduce)
-        for old in [known for known in _callers.values() if known.fork][:-MOST_FORKS]:
-            old.release()
+    if is_checked:
+        caller.leave_fork(work, members, check)
+    _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, RESULT, reduce)
+    for old in [known for known in _callers.copy().values() if known.fork][:-MOST_FORKS]:
+        old.release()
     if "input_task" not in options and not delivery["deliver"] and task.status()["total"] == 1:
         return MapTask(task.id)
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery

@@ -5,10 +5,11 @@ import functools
 import importlib.util
 import linecache
 import os
+import re
 import site
 import sys
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from importlib.abc import Loader, MetaPathFinder
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
@@ -79,6 +80,11 @@ def session_texts(own: dict[str, ModuleType]) -> Iterator[tuple[str, dict[str, A
         yield sys.orig_argv[-len(sys.argv)], script
 
 
+def file_of(code: CodeType) -> str:
+    """A notebook's cell is named by its text and its kernel's process, which must not change a task's key."""
+    return re.sub(r"/ipykernel_\d+/", "/ipykernel/", code.co_filename)
+
+
 def globals_of(module: ModuleType) -> list[tuple[str, object]]:
     """Leave out what an import makes as well as the caller could."""
     return [(k, v) for k, v in vars(module).copy().items() if k not in _IMPORTS_OWN and type(v) not in _LOCKS]
@@ -144,6 +150,7 @@ class Importer(MetaPathFinder, Loader):
 
     def __init__(self, sources: dict[str, Source]) -> None:
         self._sources = sources
+        self.on_import: Callable[[ModuleType, CodeType], None] = lambda _module, _code: None
         self.stopped: dict[str, tuple[int, BaseException]] = {}
         """By module, the line at which its import raised, and what."""
 
@@ -182,7 +189,8 @@ class Importer(MetaPathFinder, Loader):
         if source.file:
             linecache.cache[source.file] = (0, None, source.text.splitlines(keepends=True), source.file)
         try:
-            exec(source.code(), vars(module))
+            exec(code := source.code(), vars(module))
+            self.on_import(module, code)
         except (Exception, SystemExit) as error:
             if not source.imported:
                 raise

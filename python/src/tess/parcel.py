@@ -1,25 +1,35 @@
-"""The one file that tess.map sends: a zip application with the user's functions, this package and cloudpickle."""
+"""The one way to a job: a zip application with the user's functions, this package and cloudpickle."""
 
 import io
 import linecache
 import marshal
+import os
 import pickle
 import sys
+import tempfile
 import zipfile
-from collections.abc import Callable
+import zlib
+from collections.abc import Callable, Container, Mapping, Sequence
+from dataclasses import replace
 from importlib.machinery import SourceFileLoader
 from importlib.util import MAGIC_NUMBER
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from tess import rootsums
-from tess.chunk import Chunk
-from tess.command import UsageError
+import cloudpickle
 
-NAME = "tess-map.pyz"
+from tess import chunk, joins, modules, rootsums, sending
+from tess.command import Refusal, UsageError
+
+NAME, FUNCTIONS, RESULT = "tess-map.pyz", "functions", "result.pickle"
 RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
-TAKES_EMPTY_FILES = "tess_takes_empty_files"  # an attribute of a function that reads `chunk.url` itself
-BRINGS = "tess_brings"  # an attribute of a call, with the paths that it makes as they are at home
+# An attribute of a function that reads `chunk.url` itself, and is called for empty files too. It gives Given.files.
+READS = "tess_reads"
+BRINGS = "tess_brings"  # an attribute of a call, with the paths that it takes to its job or home
+MOST_READ = 16 << 20  # bytes of input files that go home with a witness
+_TRACES = "tess=trace"  # the tag of the pilots that do
+# glibc then keeps the memory of one chunk's arrays for the next, and a set of texts has one order in all jobs.
+_VARIABLES = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20), "PYTHONHASHSEED": "0"}
 
 # A pickled function is byte code, which another version of Python would misread.
 MAIN = """\
@@ -27,7 +37,7 @@ import sys
 
 if sys.version_info[:2] != {version}:
     sys.exit("tess.map was called in Python %d.%d, and the job has %d.%d" % ({version} + sys.version_info[:2]))
-from tess.{module} import main
+from tess.worker import main
 
 main()
 """
@@ -44,44 +54,84 @@ class Reading(NamedTuple):
     friends: tuple[str, ...] = ()
 
 
+class Given(NamedTuple):
+    """What one call gets."""
+
+    events: Any = None
+    about: chunk.Chunk = chunk.Chunk()
+    files: Sequence[Any] = ()  # paths; or on the way home, each file's name, size, and bytes by where they start
+
+    def packed(self) -> bytes:
+        return zlib.compress(pickle.dumps(self), 1)
+
+    @staticmethod
+    def moved(data: bytes, second_inputs: str) -> bytes:
+        given: Given = pickle.loads(zlib.decompress(data))
+        return given._replace(about=chunk.at_home(given.about, second_inputs)).packed()
+
+    @staticmethod
+    def unpacked(data: bytes) -> "Given":
+        given: Given = pickle.loads(zlib.decompress(data))
+        paths = [Path(tempfile.mkdtemp(), name) for name, _, _ in given.files]
+        for path, (_, size, pieces) in zip(paths, given.files, strict=True):
+            with path.open("wb") as file:
+                file.truncate(size)
+                for start, piece in pieces.items():
+                    os.pwrite(file.fileno(), piece, start)
+        return Given(given.events, replace(given.about, url=str(paths[0])) if paths else given.about, paths)
+
+
 class Work(NamedTuple):
     fn: Callable[..., Any]
-    reduce: Callable[[Any, Any], Any] | None
     setup: Callable[[], object] | None
-    reading: Reading
     check: bool
+    reading: Reading | None = None  # of a map
+    reduce: Callable[[Any, Any], Any] | None = None
     takes_chunk: bool = False
-    is_delivered: bool = False  # so that nobody may call result(), which would refuse a wrong sum
+    given: tuple[object, ...] = ()  # the random generators among a call's arguments that no other call has had
 
-    def call(self, events: Any, chunk: Chunk) -> Any:
-        """Jobs and witnesses both call the function through this."""
-        return rootsums.settled(self.fn(events, chunk=chunk) if self.takes_chunk else self.fn(events))
+    def call(self, given: Given) -> Any:
+        """Jobs and the session both call the function through this, or through `part`."""
+        return joins.plain(self.fn(*given.files))
+
+    def part(self, given: Given, own: Container[str]) -> joins.Part:
+        answer = rootsums.settled(self.fn(given.events, **{"chunk": given.about} if self.takes_chunk else {}))
+        if self.reduce and joins.plain(answer) is not answer:
+            raise Refusal("the function declares how its values are joined, and so must be mapped with no reduce=")
+        return joins.Part(answer, "") if self.reduce else joins.split(answer, own)
 
 
-def pickled(value: object, send: list[str], has_setup: bool, repeatable: bool = False) -> Any:
-    """Return the sending.Sent of a value."""
-    from tess import sending  # here, so that a program that only calls steps() does not need cloudpickle
+def paths(send: Any) -> list[str]:
+    return [os.fsdecode(path) for path in ([send] if isinstance(send, str | os.PathLike) else send or [])]
 
+
+def interpreter(python: str | None, software: str | None, options: Mapping[str, Any]) -> str:
+    return python or ("python3" if software or "image" in options else os.path.abspath(sys.executable))
+
+
+def traced(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the options that send jobs to pilots that trace, and have those record the names that they look up."""
+    env, require = options.get("env") or {}, options.get("require") or []
+    if str(env.get("TESS_TRACE")) == "0" or "TESS_LEDGER" in env:
+        raise UsageError("a Python function must be traced, so leave TESS_TRACE and TESS_LEDGER out of env=")
+    return {"env": {**_VARIABLES, "TESS_LEDGER": "1", **env}, "require": [*paths(require), _TRACES]}
+
+
+def pickled(work: Work, send: list[str], repeatable: bool = False) -> tuple[sending.Sent, dict[str, bytes]]:
+    """Also return the members of an application that runs it."""
     try:
-        return sending.dumps(value, send, repeatable, has_setup)
+        sent = sending.dumps(work, send, repeatable, work.setup is not None)
     except (pickle.PicklingError, TypeError) as error:
         raise UsageError(f"the function refers to something that cannot be sent: {error}") from error
-
-
-def write(work: Work, send: list[str], repeatable: bool) -> tuple[bytes, Any]:
-    """Return the application, and the sending.Sent that is in it."""
-    sent = pickled(work, send, work.setup is not None, repeatable)
     # Tracebacks quote the files that the functions came from.
-    files = sorted({f.__code__.co_filename for f in list[Any](work) if hasattr(f, "__code__")})
-    members = {"functions": sent.data, "sources": pickle.dumps({name: linecache.getlines(name) for name in files})}
-    return application("worker", members), sent
+    codes = (f.__code__ for f in list[Any](work) if hasattr(f, "__code__"))
+    sources = {modules.file_of(code): linecache.getlines(code.co_filename) for code in codes}
+    return sent, {FUNCTIONS: sent.data, "sources": pickle.dumps(sources)}
 
 
-def application(module: str, members: dict[str, bytes]) -> bytes:
-    """Return a zip application that has those members, and runs the main function of one of this package's modules."""
-    import cloudpickle
-
-    members = members | {"__main__.py": MAIN.format(version=sys.version_info[:2], module=module).encode()}
+def application(members: dict[str, bytes]) -> bytes:
+    main = MAIN.format(version=sys.version_info[:2]).encode()
+    members = {"prelude": b"", "sources": pickle.dumps({}), **members, "__main__.py": main}
     for package in (Path(__file__).parent, Path(cloudpickle.__file__).parent):
         members |= {f"{package.name}/{path.name}c": _compiled(path) for path in sorted(package.glob("*.py"))}
     with zipfile.ZipFile(out := io.BytesIO(), "w") as archive:

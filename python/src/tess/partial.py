@@ -1,23 +1,21 @@
 """Joins the results of a map's finished steps, in the caller's session."""
 
-import functools
 import json
 import shutil
 import tempfile
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from tess import adding
-from tess.command import UsageError, run
-from tess.results import Reader
+from tess import joins, results
+from tess.command import Refusal, UsageError, run
 from tess.task import TaskFailed
 from tess.witness import Evidence
 
 ADDS = "add"
-"""Is in a map's merge command if it has the default reduce."""
+"""Is in a map's merge command if its answers say how they are joined."""
 
 
 class Gleanings:
@@ -38,26 +36,19 @@ class Gleanings:
                 self._remove = weakref.finalize(self, shutil.rmtree, self._folder, ignore_errors=True)
             folder = self._folder
             found = json.loads(run("partial", "--json", "--", str(self._task), folder, self._output, warn="^Fetched.*"))
-            add = functools.partial(adding.add, added=(evidence := Evidence()).added)
-            reduce = reduce or self._reduce or (add if ADDS in found.get("merge", [])[2:3] else None)
-            if not reduce:
+            if not (reduce := reduce or self._reduce) and ADDS not in found.get("merge", [])[2:3]:
                 raise UsageError(f"task {self._task} has a reduce of its own, and is another session's: give reduce=")
-            joined: list[list[Any]] = [[] for _ in found["groups"]]
+            files: list[list[Path]] = [[] for _ in found["groups"]]
             for job in found["jobs"]:
-                so_far = joined[job["group"]]
-                for value in self._values(Path(folder), job, classes, evidence):
-                    so_far[:] = [functools.reduce(reduce, [*so_far, value])]
-            if flaw := evidence.flaw():
-                raise TaskFailed(f"the result of task {self._task} may be wrong, since {flaw}")
+                files[job["group"]] += [
+                    Path(folder, one["folder"], self._output) for one in job["runs"] if one["files"]
+                ]
+            try:
+                parts = ((p for file in some for p in results.parts(file, classes, Evidence())) for some in files)
+                joined = [joins.reduced(some, reduce) for some in parts]
+            except Refusal as error:
+                raise TaskFailed(f"task {self._task} will fail, since {error}") from None
             if found["state"] == "done":
                 self._remove()
                 self._folder = ""
-        return found["state"], [
-            (group, next(iter(one), None)) for group, one in zip(found["groups"], joined, strict=True)
-        ]
-
-    def _values(self, folder: Path, job: dict[str, Any], classes: dict[str, type], evidence: Evidence) -> Iterator[Any]:
-        for step in job["runs"]:
-            if step["files"]:
-                yield from (reader := Reader((folder / step["folder"] / self._output).read_bytes(), classes)).load()
-                evidence.add(reader.evidence())
+        return found["state"], [(group, one and one.value) for group, one in zip(found["groups"], joined, strict=True)]

@@ -11,9 +11,8 @@ from typing import IO, Any
 
 import cloudpickle
 
-from tess import classes, kept, reducers
-from tess.generators import Generators, is_shared
-from tess.modules import globals_of
+from tess import classes, generators, kept, reducers
+from tess.modules import file_of, globals_of
 from tess.reach import Reach, is_constant
 from tess.reducers import set_attributes
 
@@ -61,7 +60,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """`left` has, by their ids, the objects that stay at home."""
         super().__init__(file)
         self._repeatable, self._left = repeatable, left
-        self._generators = Generators(own)
         self._homes = {id(vars(module)): module for module in own.values()}
         self._own = own
         self._own_names = {*own, "__main__"}
@@ -71,7 +69,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._constants: dict[object, object] = {}
         self._code_bytes: set[bytes] = set()
         self.reach = Reach()
-        self.unseeded: list[object] = []  # the generators that a job has in another state, but for the shared ones
         self.classes: dict[str, type] = {}
         self.script: dict[str, object] = {}
         """The script's functions and classes, by the names under which a process pool looks for them."""
@@ -119,14 +116,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.reach.read(value.__code__, "__main__", "")
         if kind is _CACHED and value.__module__ in self._own_names:  # what it holds may be private, or one process's
             return _cached, (value.__wrapped__, value.cache_parameters())
-        if special := self._generators.reduce(value):
-            self.unseeded += [value] * (not is_shared(special))
-            return special
-        if special := reducers.native(value) or self._instance(value):
+        if special := generators.reduce(value) or reducers.native(value) or self._instance(value):
             return special
         if kind is CodeType:
             self.reach.read(value, "", "")
             self._code_bytes |= {value.co_code, value.co_linetable, value.co_exceptiontable}
+            return self.dispatch_table[CodeType](value.replace(co_filename=file_of(value)))
         reduced = super().reducer_override(value)
         if isinstance(value, type) and isinstance(reduced, tuple) and classes.is_maker(reduced[0].__name__):
             return self._class(value, *reduced)

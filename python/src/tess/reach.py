@@ -40,7 +40,7 @@ class Reach:
         mentions = set(modules.mentions(code))
         texts = {text for text in literals(code) if type(text) is str}
         self.texts |= texts
-        self.files.add(code.co_filename)
+        self.files.add(modules.file_of(code))
         self.functions.add(code.co_name)
         if mentions & {("modules", False), ("modules", True), ("import_module", False), ("import_module", True)}:
             self.held |= {text for text in texts if text in sys.modules}

@@ -5,14 +5,13 @@ import importlib
 import io
 import os
 import pickle
-import random
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tess import assigned, classes, kept, modules, places, reach, rootrandom, settings
+from tess import assigned, classes, generators, kept, modules, places, reach, settings
 from tess.kept import Absent, absent_for, installed_module
 from tess.ledger import Ledger
 from tess.modules import globals_of
@@ -49,18 +48,13 @@ class _Unpickler(pickle.Unpickler):
 
 def _import(names: list[str], environment: dict[str, str]) -> dict[tuple[str, str], object]:
     """Import own modules, and return the globals that this made."""
-    arguments, folder = sys.argv[:], os.getcwd()
+    folder = os.getcwd()
     environment = {name: text for name, text in environment.items() if name not in os.environ}
     os.environ.update(environment)
-    del sys.argv[1:]  # which are not for a module's parser
     for name in names:
         importlib.import_module(name)
-    sys.argv[:] = arguments
     os.chdir(folder)
     os.environ.update(environment)
-    random.seed()  # or a seed at a module's top would give every job the same numbers
-    if "numpy.random" in sys.modules:
-        sys.modules["numpy.random"].seed()
     return {
         (name, key): item
         for name in names
@@ -87,7 +81,8 @@ class Plan(NamedTuple):
     other_settings: list[assigned.Setting]
     uses_root: bool
     for_messages: list[str]  # as in Effects; such a global stays the import's own if it is not sent
-    arguments: list[str] | None  # the session's, if the code may read them
+    arguments: list[str]  # the session's, if the code or its imports may read them
+    uses_random: bool
 
 
 class Received(NamedTuple):
@@ -95,6 +90,8 @@ class Received(NamedTuple):
     classes: dict[str, type]
     own: set[str]  # the names of the own modules
     ledger: Ledger
+    plan: Plan
+    importer: modules.Importer
 
 
 def _enter(plan: Plan, importer: modules.Importer) -> dict[str, str]:
@@ -138,6 +135,8 @@ def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Recei
     for literal in (literal for source in plan.sources.values() for literal in reach.literals(source.code())):
         ledger.note(literal)
     handed = {(name, key): digest for (name, key), digest in plan.handed.items() if name or key not in os.environ}
+    sys.argv[:] = plan.arguments or sys.argv[:1]
+    generators.note_seeding()
     if prelude:
         pickle.loads(prelude)()
     kept.made |= _import(plan.imported, plan.environment)
@@ -169,11 +168,8 @@ def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Recei
         importlib.import_module("awkward").behavior.update(behaviors)
     settings.apply(plan.settings)
     assigned.apply(plan.other_settings)
-    if plan.uses_root or settings.is_started("ROOT"):
-        rootrandom.seed_shared()
-    if plan.arguments is not None:
-        sys.argv[1:] = plan.arguments
+    list(generators.shared(plan.uses_root))  # which starts ROOT
     _kept.append(subclasses)
     # What an import lacked counts if it may have shaped an object that was kept, or a package's settings.
     ledger.kept = {lack for lack in ledger.imported if kept.used or os.path.basename(lack[0]) in plan.file_names}
-    return Received(value, unpickler.adopter.classes, {*plan.sources, "__main__"}, ledger)
+    return Received(value, unpickler.adopter.classes, {*plan.sources, "__main__"}, ledger, plan, importer)

@@ -7,12 +7,14 @@ import json
 import pickle
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import cloudpickle
 
-from tess import kept, modules, reach, reducers
+from tess import joins, kept, modules, reach, reducers
 from tess.classes import is_maker
+from tess.command import Refusal
 from tess.witness import Evidence
 
 
@@ -25,6 +27,8 @@ class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         kind: Any = type(value)
+        if issubclass(kind, joins.Declared):
+            raise Refusal(f"tess.{kind.__name__} must be the answer, or a value in its dictionaries")
         if reduced := reducers.container(value):
             return reduced
         if instead := kept.damage_by_root(value):
@@ -117,3 +121,10 @@ class Reader(pickle.Unpickler):
             self._classes[name] = make(*shape, None, extra)
             self._new.append(self._classes[name])
         return self._classes[name]
+
+
+def parts(file: Path, classes: dict[str, type], evidence: Evidence) -> list[joins.Part]:
+    """Return the one part in a map's output, or none, and add to the evidence."""
+    values, own = (reader := Reader(file.read_bytes(), classes)).load(), reader.evidence()
+    evidence.add(own)
+    return [joins.Part(value, joins.as_in_0_8(value) if own.rule is None else own.rule) for value in values]

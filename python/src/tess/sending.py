@@ -26,6 +26,8 @@ from tess.pickler import Pickler
 from tess.reach import Reach, as_written, digest, is_plain, look_up
 from tess.receiving import Plan
 
+# A job's key covers the arguments, so they go only if code has one of these names, or those of the usual parsers.
+_READ_ARGUMENTS = {"argv", "parse_args", "parse_known_args", "parse_intermixed_args", "click", "docopt", "absl"}
 lock = threading.Lock()  # cloudpickle's list of the modules that go by value is one for all threads
 
 
@@ -142,6 +144,7 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
     handed |= {("", name): os.environ.get(name) for name in sorted(effects.given_variables - sent)}
     options = {names for names in effects.flags if names not in reach.globals or reach.may_read_from_outside(*names)}
     uses_root = not reach.packages.isdisjoint({"ROOT", "cppyy"})
+    names_used = reach.attributes | {name for one in sources.values() for name, _ in modules.mentions(one.code())}
     return Plan(
         sources,
         [name for name in own if name in sources],
@@ -158,7 +161,8 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
         assigned.made(own, reach),
         uses_root,
         sorted(effects.for_messages),
-        None if reach.attributes.isdisjoint(assigned.READ_ARGUMENTS) else sys.argv[1:],
+        sys.argv[:] if not names_used.isdisjoint(_READ_ARGUMENTS) else [],
+        "random" in reach.packages,
     )
 
 
@@ -166,7 +170,6 @@ class Sent(NamedTuple):
     data: bytes  # what receiving.loads takes
     classes: dict[str, type]  # those that are in it, by their ids
     plan: Plan
-    unseeded: list[object]  # as in Pickler
     variables: set[str]  # those of the session's environment that the code names, and its imports do not set
 
 
@@ -197,4 +200,4 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has
         pickler.dump((last, subclasses))
         pickler.dump(pickler.script.copy())
     variables = (load.reach.texts & os.environ.keys()) - plan.environment.keys()
-    return Sent(out.getvalue(), pickler.classes, plan, pickler.unseeded, variables)
+    return Sent(out.getvalue(), pickler.classes, plan, variables)

@@ -1,4 +1,4 @@
-"""The ranges that a job sends home with their answers: a small one, and those that reach new code or numbers."""
+"""The calls that a job sends home with their answers: a small one, and those that reach new code or numbers."""
 
 import atexit
 import dis
@@ -6,120 +6,67 @@ import functools
 import math
 import pickle
 import platform
-import random
-import re
 import sys
 import zlib
-from collections import Counter
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Container
 from contextlib import suppress
 from dataclasses import dataclass, field
 from types import CodeType, FrameType
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple
 
+from tess.comparing import Probes
 from tess.ledger import Lack
 
 SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
-ANY_FILE = "\0"  # stands for a file's path in the way to a number
-_QUOTED = re.compile(r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\"""")
-_NUMBERS = re.compile(r"\b[0-9a-fA-F]{4,}\b|-?\d+(\.\d+)?(e[+-]\d+)?")
 MOST_RARE = 4  # ranges that go home only because they fill a number that no other does
-_ENOUGH_OF_A_KIND = 6  # as many as a process tries
 _TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
 _TRACED = 600_000  # calls and instructions in Python 3.11, which can only watch code by slowing it down
 
-Probes: TypeAlias = dict[str, tuple[dict[str, float], dict[str, float]]]
-"""By own function and the texts given to it, the sizes of its arguments and other values as it first returned."""
-
-
-def kind(way: str) -> str:
-    """Return what the ways have in common whose keys differ only by a number, such as an event's, run's or file's."""
-    return _NUMBERS.sub("#", way)
-
 
 class Witness(NamedTuple):
+    """One call in a job, with all that is needed to repeat it at home."""
+
     where: str
     entries: int
-    events: bytes
+    given: bytes  # a compressed parcel.Given
     answer: bytes
     reached: frozenset[int]
     probes: Probes
     seconds: float
-    randomness: list[Any]
     machine: str
-    chunk: dict[str, Any]
     filled: frozenset[str] = frozenset()  # the ways to its answer's numbers that are not 0
 
 
 @dataclass
 class Evidence:
-    """What follows a result, for the caller to check it by."""
+    """What follows a result, for the caller to join it and to check it by."""
 
     lacks: set[Lack] = field(default_factory=set)
     import_lacks: set[Lack] = field(default_factory=set)  # which count for less, since the caller's values are sent
-    reached: set[int] = field(default_factory=set)
+    variables: set[str] = field(default_factory=set)  # those of the environment that a job lacked
     witnesses: list[Witness] = field(default_factory=list)
     gaps: set[str] = field(default_factory=set)
     optional: set[str] = field(default_factory=set)  # the optional columns,
     columns: set[str] = field(default_factory=set)  # and those of them that some file had
-    ranges: int = 0  # how many the function was called for
-    # What trials found, by the way to it, with which the sentence starts, or by "" if it spoils all. A value by event
-    # or by file is no sum either, so a flaw counts only where two values have been added.
-    flaws: dict[str, str] = field(default_factory=dict)
-    tried: set[str] = field(default_factory=set)  # the ways of which a trial had an outcome,
-    untried: dict[str, str] = field(default_factory=dict)  # and why one had none
-    added: set[str] = field(default_factory=set)  # the ways at which the default reduce has added two values
-    files: set[str] = field(default_factory=set)  # the keys that ANY_FILE stands for
-    # Folders of which a job may have wanted more than it had: see opened.py.
-    possible_lacks: set[Lack] = field(default_factory=set)
-    needs: dict[str, float] = field(default_factory=dict)  # the seconds and bytes that an Executor's call took
-    left: dict[str, bytes | None] = field(default_factory=dict)  # digests of the files that it has written and names
-
-    def flaw(self) -> str:
-        """Say why the sum of the ranges' answers is wrong."""
-        flaws = self._presumed() | self.flaws
-        return min((way.replace(ANY_FILE, "chunk.path") + flaws[way] for way in self._added(flaws)), default="")
-
-    def _presumed(self) -> dict[str, str]:
-        """Judge an untried number by its kind, if several of that were tried, and none was a sum."""
-        if not self.flaws:
-            return {}
-        counts, sound = Counter(map(kind, self.flaws)), set(map(kind, self.tried - self.flaws.keys()))
-        flawed = {kind(way): what for way, what in self.flaws.items()}
-        kinds = ((way, kind(way)) for way in self.added - self.tried)
-        return {way: flawed[its] for way, its in kinds if counts[its] >= _ENOUGH_OF_A_KIND and its not in sound}
-
-    def doubt(self) -> str:
-        """Say why that cannot be told."""
-        why = min((self.untried[way] for way in self._added(self.untried.keys() - self.tried)), default="")
-        return why and f"whether its ranges add up could not be tried, since {why}"
-
-    def _added(self, ways: Iterable[str]) -> Iterator[str]:
-        """Yield those of some ways that lead into a value that has been added to another."""
-        general = (_QUOTED.sub(lambda key: ANY_FILE if key[0] in self.files else key[0], way) for way in self.added)
-        added = self.added.union(general) if self.files else self.added
-        for way in ways:
-            starts = (way[: end.start()] for end in re.finditer(r"[\[.]|$", way))
-            if not added.isdisjoint(starts) if way else self.ranges > 1:
-                yield way
+    faults: set[str] = field(default_factory=set)  # why the value is wrong
+    rule: Any = None  # as in joins.Part
 
     def add(self, other: "Evidence") -> None:
-        for name in vars(self).keys() - {"ranges", "witnesses"}:
+        for name in vars(self).keys() - {"rule", "witnesses"}:
             getattr(self, name).update(getattr(other, name))
-        self.ranges += other.ranges
         offered, self.witnesses = [*self.witnesses, *other.witnesses], []
-        longest = max(offered, key=lambda one: (len(one.events) <= SMALL, one.entries), default=None)
+        longest = max(offered, key=lambda one: (len(one.given) <= SMALL, one.entries), default=None)
         for witness in offered:
             if witness is longest or witness.reached.difference(*(known.reached for known in self.witnesses)):
                 self._keep(witness)
         most = len(self.witnesses) + MOST_RARE
         for witness in offered:
             is_rare = witness.filled.difference(*(known.filled for known in self.witnesses))
-            if is_rare and len(self.witnesses) < most and len(witness.events) <= SMALL:
+            if is_rare and len(self.witnesses) < most and len(witness.given) <= SMALL:
                 self._keep(witness)
 
     def _keep(self, witness: Witness) -> None:
-        if sum(len(one.events) + len(one.answer) for one in (witness, *self.witnesses)) <= _MOST_BYTES:
+        if sum(len(one.given) + len(one.answer) for one in (witness, *self.witnesses)) <= _MOST_BYTES:
             self.witnesses.append(witness)
 
     def dumps(self) -> bytes:
@@ -128,13 +75,14 @@ class Evidence:
 
     @classmethod
     def loads(cls, data: bytes) -> "Evidence":
-        """What another release has added cannot be judged, so it leaves the result unchecked."""
-        stored, known = pickle.loads(data), vars(cls()).keys()
-        seen = [Witness(**{name: one[name] for name in one.keys() & Witness._fields}) for one in stored["witnesses"]]
-        evidence = cls(**{name: stored[name] for name in stored.keys() & known})
-        evidence.witnesses = seen
-        if any(stored[name] for name in stored.keys() - known):
-            evidence.gaps.add("its jobs made checks that this release of the package does not know")
+        """Only the session that sent a function can use its witnesses, so another release's are left out."""
+        stored = pickle.loads(data)
+        evidence = cls(**{name: stored[name] for name in stored.keys() & vars(cls()).keys()})
+        evidence.witnesses = [Witness(**one) for one in stored["witnesses"] if one.keys() == set(Witness._fields)]
+        for way, flaw in stored.get("flaws", {}).items():  # what the jobs of release 0.8 found to be no sum
+            added = (one for one in stored["added"] if way.startswith((one + "[", one + ".")) or way == one)
+            is_by_file = "\0" in way and any(way.replace("\0", file) in stored["added"] for file in stored["files"])
+            evidence.faults |= {way + flaw} if any(added) or is_by_file or (not way and stored["ranges"] > 1) else set()
         return evidence
 
 
@@ -142,26 +90,18 @@ def machine() -> str:
     """Return what decides how numbers are rounded."""
     core = sys.modules.get("numpy._core._multiarray_umath") or sys.modules.get("numpy.core._multiarray_umath")
     features = sorted(name for name, has in getattr(core, "__cpu_features__", {}).items() if has)
-    return repr([platform.machine(), platform.libc_ver(), sys.modules["numpy"].__version__, features])
-
-
-def randomness(states: list[Any] | None = None) -> list[Any]:
-    """Return the states of the generators that all code shares, after setting them if some are given."""
-    import numpy.random
-
-    if states:
-        random.setstate(states[0])
-        numpy.random.set_state(states[1])
-    return [random.getstate(), [getattr(part, "tolist", lambda p=part: p)() for part in numpy.random.get_state(True)]]
+    return repr(
+        [platform.machine(), platform.libc_ver(), features, getattr(sys.modules.get("numpy"), "__version__", "")]
+    )
 
 
 def _size(value: Any, depth: int = 2) -> float:
     """Return the sum of the sizes of a value's numbers. It changes neither with their order, nor much with rounding."""
-    numpy, awkward = sys.modules["numpy"], sys.modules["awkward"]
+    numpy, awkward = sys.modules["numpy"], sys.modules.get("awkward")
     if type(value) in (list, tuple, dict):
         items = value.values() if type(value) is dict else value
         return sum(_size(item, depth - 1) for item in items) if depth and len(items) <= 1000 else 0
-    if issubclass(type(value), awkward.Array) and not value.fields:
+    if awkward and issubclass(type(value), awkward.Array) and not value.fields:
         value = awkward.to_numpy(awkward.flatten(value, axis=None))
     if type(value) in (int, float, numpy.ndarray) or issubclass(type(value), numpy.number):
         with numpy.errstate(all="ignore"):

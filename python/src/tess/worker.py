@@ -1,46 +1,54 @@
-"""What the jobs of tess.map run. A step's output is a pickled list: its one result, or none if it had no entries."""
+"""What every job of the package runs: a map's ranges, the joining of their results, or one call of an Executor.
+
+A map's output is a pickled list, of its one result or of none. A call's is the pair of its value and its traceback.
+"""
 
 import copy
 import functools
 import linecache
+import math
 import os
 import pickle
 import re
+import resource
 import sys
-import time
 import traceback
-import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from dataclasses import asdict, replace
+from dataclasses import replace
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-from tess import adding, chunk, forks, parcel, reading, receiving, results, witness
+from tess import chunk, comparing, joins, parcel, reading, receiving, results, witness
+from tess.command import Refusal
+from tess.guard import Budget, Guard
 from tess.protocol import steps
-from tess.witness import Evidence
+from tess.witness import Evidence, Witness
+
+_EXIT_FINAL = 86  # the grid does not try such a job again
+_MEMBER = "TESS_FUNCTIONS"  # tells the processes that a function spawns which member of the application has it
+_MOST_MEMORY = 1 << 30  # that a call may have taken, to be repeated at home
 
 
 def main() -> None:
     sys.excepthook = functools.partial(_report, None)
-    verb, paths = sys.argv[1], [Path(path).absolute() for path in sys.argv[2:]]
+    verb, *words = sys.argv[1:]
+    if verb == "call":
+        os.environ[_MEMBER] = f"{parcel.FUNCTIONS} {words.pop(0)}"
+    paths = [Path(word).absolute() for word in words]
     if verb == "map":
         _Mapper().serve()
+    elif verb == "call":
+        _call(paths[0], paths[1:])
     elif verb == "repeat":
         from tess.checking import repeat
 
-        got = _load(is_in_place=True)
-        run = repeat(got.value, got.classes, pickle.loads(paths[0].read_bytes()), witness.Watcher(got.own))
+        got = _set_up(_load(is_in_place=True))
+        run = repeat(got.value, got.classes, got.own, pickle.loads(paths[0].read_bytes()), witness.Watcher(got.own))
         paths[0].write_bytes(pickle.dumps(run))
-    elif verb == "try":
-        got = _load(is_in_place=True)
-        from tess.trying import obey
-
-        obey(paths[0], got)
-        os._exit(0)  # whatever threads the function has left
     elif len(paths) == 2:
         paths[0].write_bytes(paths[1].read_bytes())
     else:
@@ -50,15 +58,25 @@ def main() -> None:
 def _load(is_in_place: bool = False) -> receiving.Received:
     if not is_in_place:
         sys.path[:1] = os.path.abspath(sys.path[0]), os.getcwd()  # the second for modules that were sent
-    got = receiving.loads(parcel.read("functions"), is_in_place)
+    functions = parcel.read(os.environ.get(_MEMBER, parcel.FUNCTIONS))
+    got = receiving.loads(functions, is_in_place, parcel.read("prelude"))
     sys.modules["__main__"].__spec__ = ModuleSpec(__name__, None)  # what a spawned process imports for the script
     sys.excepthook = functools.partial(_report, got)
+    if not (got.ledger.is_traced or is_in_place or "TESS_PDB" in os.environ):
+        raise Refusal("a Python function must be traced, or it could miss or leave a file in silence")
+    return got
+
+
+def _set_up(got: receiving.Received) -> receiving.Received:
     if got.value.setup:
         got.value.setup()
     return got
 
 
 def _report(got: receiving.Received | None, _kind: object, error: BaseException, trace: TracebackType | None) -> None:
+    if isinstance(error, Refusal):
+        print(error, file=sys.stderr, flush=True)
+        os._exit(_EXIT_FINAL)
     for name, lines in pickle.loads(parcel.read("sources")).items():
         linecache.cache[name] = (0, None, lines, name)
     theirs = trace  # starts after the last call from here
@@ -80,46 +98,68 @@ def _report(got: receiving.Received | None, _kind: object, error: BaseException,
         pdb.post_mortem(theirs)
 
 
-def _write(output: Path, got: receiving.Received, values: Iterable[Any], evidence: Evidence) -> None:
-    rest = iter(values)
-    reduce = got.value.reduce or functools.partial(adding.add, added=evidence.added)
-    joined = [functools.reduce(reduce, rest, first) for first in rest]
-    evidence.add(Evidence(got.ledger.lacks(), got.ledger.imported, gaps={got.ledger.gap}))
-    if evidence.witnesses:
-        evidence.possible_lacks |= got.ledger.possible_lacks()
-    if got.value.is_delivered and evidence.flaw():
-        raise ValueError(evidence.flaw())
-    if got.value.is_delivered and evidence.doubt():
-        print(f"warning: this result is unchecked: {evidence.doubt()}", file=sys.stderr)
-    output.write_bytes(results.dumps(joined, evidence))
+def _noted(got: receiving.Received) -> Evidence:
+    return Evidence(got.ledger.lacks(), got.ledger.imported, got.ledger.variables, gaps={got.ledger.gap})
 
 
-def _reduce(output: Path, parts: list[Path]) -> None:
-    got, evidence = _load(), Evidence()
+def _usage() -> tuple[float, int]:
+    """Return the processor's seconds so far, and the most bytes in memory."""
+    both = [resource.getrusage(whose) for whose in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)]
+    return sum(one.ru_utime + one.ru_stime for one in both), 1024 * max(one.ru_maxrss for one in both)
 
-    def values() -> Iterator[Any]:
-        for part in parts:
-            yield from (reader := results.Reader(part.read_bytes(), got.classes)).load()
-            evidence.add(reader.evidence())
 
-    _write(output, got, values(), evidence)
+def _call(output: Path, inputs: list[Path]) -> None:
+    got = _load()
+    work, began = got.value, _usage()[0]
+    got.ledger.brought += getattr(work.fn, parcel.BRINGS, [])
+    try:
+        value, trace = Guard(_set_up(got)).call(lambda: work.call(parcel.Given(files=inputs))), ""
+        evidence = _noted(got)
+    except MemoryError:
+        raise  # the grid knows what to do about that
+    except Exception as error:
+        evidence = _noted(got)  # before the traceback looks for its sources
+        value, trace = _portable(error, got.classes), traceback.format_exc().rstrip()
+    if work.check and not trace and sum(path.stat().st_size for path in inputs) <= parcel.MOST_READ:
+        given = parcel.Given(files=[(path.name, path.stat().st_size, {0: path.read_bytes()}) for path in inputs])
+        seconds = _usage()[0] - began if _usage()[1] < _MOST_MEMORY else math.inf
+        answer = results.dumps(value)
+        seen = Witness("its first call", 1, given.packed(), answer, frozenset(), {}, seconds, witness.machine())
+        evidence.add(Evidence(witnesses=[seen]))
+    output.write_bytes(results.dumps((value, trace), evidence))
+
+
+def _portable(error: Exception, classes: dict[str, type]) -> Exception | None:
+    with suppress(Exception):  # from any class's __reduce__ or __init__
+        results.Reader(results.dumps(error), classes).load()
+        return error
+    return None
+
+
+def _write(output: Path, got: receiving.Received, parts: Iterable[joins.Part], evidence: Evidence) -> None:
+    joined = joins.reduced(parts, got.value.reduce)
+    evidence.add(_noted(got))
+    evidence.rule = joined and joined.rule
+    output.write_bytes(results.dumps([joined.value] if joined else [], evidence))
+
+
+def _reduce(output: Path, files: list[Path]) -> None:
+    got, evidence = _set_up(_load()), Evidence()
+    _write(output, got, (p for file in files for p in results.parts(file, got.classes, evidence)), evidence)
 
 
 class _Mapper:
     def __init__(self) -> None:
         self._folder = Path.cwd()  # which the process leaves for the caller's
-        self._template = sys.argv[:]  # which the function's own arguments may replace
-        self._got = _load()
-        from tess.trying import Trials  # only now, since numpy starts threads
-
+        self._template = sys.argv[:]  # which the function's own arguments replace
+        self._got = _set_up(_load())
         self._work: parcel.Work = self._got.value
-        self._reader = reading.Events(self._work.reading)
+        assert self._work.reading
+        self._reader, self._optional = reading.Events(self._work.reading), self._work.reading.optional
         self._step, self._trees = chunk.Chunk(), dict[str, str]()
         self._watcher = witness.Watcher(self._got.own) if self._work.check else None
-        self._trials = Trials(self._got) if self._work.check else None
-        self._longest, self._has_tried_shapes = 0, False
-        self._filled, self._witnessed = dict[str, Any](), set[str]()  # by the latest answer, and by all witnesses
-        self._rare_left = witness.MOST_RARE
+        self._longest, self._rare_left, self._witnessed = 0, witness.MOST_RARE, set[str]()
+        self._looks, self._guard = Budget(2), Guard(self._got)
 
     def serve(self) -> None:
         theirs, sys.argv[:] = sys.argv[:], self._template
@@ -127,74 +167,60 @@ class _Mapper:
             sys.argv[:] = theirs
             self._step, self._trees = chunk.of_step(url, more)
             name, evidence = unquote(url.rpartition("/")[2]), Evidence()
+            self._got.ledger.brought[:] = [str(self._folder / output)]
             try:
                 _write(self._folder / output, self._got, self._answers(url, int(first), int(last), evidence), evidence)
             except Exception:
                 print(f"In entries {first} to {last} of {name}:", file=sys.stderr)
                 raise
 
-    def _answers(self, url: str, first: int, last: int, evidence: Evidence) -> Iterator[Any]:
+    def _answers(self, url: str, first: int, last: int, evidence: Evidence) -> Iterator[joins.Part]:
         friends = {name: (self._step.inputs[name], tree) for name, tree in self._trees.items()}
-        if last == 0 and getattr(self._work.fn, parcel.TAKES_EMPTY_FILES, None) is True:
-            yield self._call((), 0)
+        if last == 0 and hasattr(self._work.fn, parcel.READS):
+            yield self._guard.call(lambda: self._part((), 0))
         for events in self._reader.chunks(url, friends, first, last):
             evidence.columns |= self._reader.found()
-            evidence.optional.update(self._work.reading.optional)
-            evidence.ranges += 1
-            read = self._reader.as_read(events, first)
-            start, first, began = first, first + len(events), time.monotonic()
-            answer = self._watch(events, url, start, evidence) if self._watcher else self._call(events, start)
-            seconds = time.monotonic() - began
+            evidence.optional.update(self._optional)
+            start, first = first, first + len(events)
+            if self._watcher:
+                part = self._watch(events, start, evidence)
+            else:
+                part = self._guard.call(functools.partial(self._part, events, start))
             if first < last:  # the function may use the object again
-                answer = results.Reader(results.dumps(answer), self._got.classes).load()
-            if not self._work.reduce:
-                self._check_shapes(answer, read, start, seconds)
-            if self._trials:
-                self._trials.after(self._filled, read, self._chunk(events, start), seconds, evidence)
-            del read
-            yield answer
+                part = part._replace(value=results.Reader(results.dumps(part.value), self._got.classes).load())
+            yield part
 
-    def _chunk(self, events: Any, first: int) -> chunk.Chunk:
-        return copy.deepcopy(replace(self._step, first=first, last=first + len(events)))  # the function may change it
+    def _chunk(self, first: int, count: int) -> chunk.Chunk:
+        return copy.deepcopy(replace(self._step, first=first, last=first + count))  # the function may change it
 
-    def _call(self, events: Any, first: int) -> Any:
-        return self._work.call(events, self._chunk(events, first))
+    def _part(self, events: Any, first: int) -> joins.Part:
+        return self._work.part(parcel.Given(events, self._chunk(first, len(events))), self._got.own)
 
-    def _watch(self, events: Any, url: str, first: int, evidence: Evidence) -> Any:
-        assert self._watcher and self._trials
-        count, size, began, randomness = len(events), events.nbytes, time.monotonic(), witness.randomness()
-        is_longer = count >= 2 * self._longest and size <= (witness.SMALL if self._longest else witness.LARGE)
-        given = pickle.dumps(events) if is_longer else None  # before the function can change them
-        part = self._chunk(events, first)
-        told = asdict(part)
-        answer, reached, probes = self._watcher.call(lambda: self._work.call(events, part))
-        evidence.reached |= self._watcher.reached
-        self._filled = self._trials.filled(answer)
-        is_due = given or (reached and size <= witness.LARGE)
-        if is_due or (self._rare_left and self._filled.keys() - self._witnessed and size <= 8 * witness.SMALL):
-            self._rare_left -= not is_due
-            self._witnessed.update(self._filled)
-            about = results.dumps(answer), reached, probes, time.monotonic() - began, randomness, witness.machine()
-            where = f"entries {first} to {first + count} of {unquote(url.rpartition('/')[2])}"
-            given = zlib.compress(given or pickle.dumps(self._reader.read(first, first + count)), 1)
-            evidence.add(
-                Evidence(witnesses=[witness.Witness(where, count, given, *about, told, frozenset(self._filled))])
-            )
-            self._longest = max(self._longest, count)
-        return answer
-
-    def _check_shapes(self, answer: Any, read: Callable[[], Any], first: int, seconds: float) -> None:
-        """Refuse an array whose shape follows the range's. Equal ranges would hide that, so a fork tries another."""
-        if (shapes := dict(adding.shapes(answer))) and not self._has_tried_shapes:
-            self._has_tried_shapes, events = True, read()
-            fewer = events[: min(len(events) // 2, 101)] if len(events) > 1 else events[[0, 0]]
-            other: Any = {way: None for way, shape in shapes.items() if type(shape) is tuple and len(events) in shape}
-            with suppress(forks.Failed):
-                other = forks.run(lambda: dict(adding.shapes(self._call(fewer, first))), 2 + 2 * seconds)
-            for where in (where for where in shapes if other.get(where, shapes[where]) != shapes[where]):
-                adding.refuse_per_event(where)
+    def _watch(self, events: Any, first: int, evidence: Evidence) -> joins.Part:
+        """Make a call, and send it home if its range is far longer than any before, or shows something new."""
+        watcher, count, size, began = self._watcher, len(events), events.nbytes, _usage()[0]
+        assert watcher
+        read = self._reader.as_read(events, first)
+        part: joins.Part
+        part, reached, probes = self._guard.call(lambda: watcher.call(lambda: self._part(events, first)))
+        seconds, ways = _usage()[0] - began, frozenset[str]()
+        with suppress(Exception):  # from any class's __reduce__, or from columns that awkward cannot pickle
+            ways = self._looks.run(seconds, lambda: comparing.filled(part.value)) or ways
+            is_longer = count >= 2 * self._longest and size <= (witness.SMALL if self._longest else witness.LARGE)
+            is_due = is_longer or (reached and size <= witness.LARGE)
+            if is_due or (self._rare_left and ways - self._witnessed and size <= 8 * witness.SMALL):
+                self._rare_left -= not is_due
+                self._witnessed |= ways
+                self._longest = max(self._longest, count)
+                files: Any = getattr(self._work.fn, parcel.READS, lambda _url: [])(self._step.url)
+                given = parcel.Given(read(), self._chunk(first, count), files).packed()
+                where = f"entries {first} to {first + count} of {unquote(self._step.url.rpartition('/')[2])}"
+                about = results.dumps(part.value), reached, probes, seconds, witness.machine(), ways
+                evidence.add(Evidence(witnesses=[Witness(where, count, given, *about)]))
+        self._guard.check_state(part.value, lambda: self._part(self._reader.read(first, first + count), first).value)
+        return part
 
 
 if __name__ == "__mp_main__":  # a process that multiprocessing has spawned for the function
-    _load(is_in_place=True)
+    _set_up(_load(is_in_place=True))
     globals().update({name: item for name, item in vars(sys.modules["__main__"]).items() if name[:2] != "__"})

@@ -1,0 +1,242 @@
+"""A function that breaks a rule is refused with the edit, and its sound neighbour gives what it gives at home."""
+
+import ast
+import collections
+import graphlib
+import json
+import pickle
+import re
+import subprocess
+import sys
+import warnings
+from importlib.util import find_spec
+from pathlib import Path
+
+import numpy as np
+import pytest
+from conftest import count
+
+import tess
+from tess import joins, results, witness
+
+CALLS = """\
+import copy, functools, os, pathlib, random, subprocess, tempfile, types, numpy as np, tess
+from numpy.random import normal
+from random import gauss, seed as reseed
+import toys
+RNG, OLD, PLAIN = np.random.default_rng(42), np.random.RandomState(1), random.Random(1)
+STREAMS, HOLDER, TREE = np.random.default_rng().spawn(2), types.SimpleNamespace(rng=RNG), np.random.SeedSequence(5)
+def closed(rng): return lambda i: rng.random()
+@functools.cache
+def lazy(): return np.random.default_rng(7)
+def late(i):
+    import later
+    return later.RNG.random()
+def late_seed(i):
+    import seeding
+    return np.random.random()
+def in_temp(i):
+    (path := pathlib.Path(tempfile.mkdtemp(), "a")).write_text("1")
+    return path.read_text()
+def renamed(i):
+    pathlib.Path("part").write_text("1")
+    os.replace("part", "whole")
+"""
+SHARED = "a random generator that jobs cannot share"
+PLAIN = {
+    "lambda i: RNG.normal()": SHARED,
+    "closed(np.random.default_rng())": SHARED,
+    "lambda i: HOLDER.rng.normal()": SHARED,
+    "lambda i: toys.draw()": SHARED,
+    "late": SHARED,
+    "late_seed": SHARED,
+    "lambda i: lazy().random()": SHARED,
+    "lambda i: STREAMS[i].random()": SHARED,
+    "lambda i: TREE.spawn(1)[0].generate_state(1)": SHARED,
+    "lambda i: RNG.spawn(1)[0].random()": SHARED,
+    "OLD.normal": SHARED,
+    "lambda i: PLAIN.random()": SHARED,
+    "lambda i: np.random.normal()": r"np.random.seed\(seed\)",
+    "normal": r"np.random.seed\(seed\)",
+    "lambda i: gauss()": r"random.seed\(seed\)",
+    "lambda i: np.random.default_rng(i).normal() if i < 9 else RNG.normal() + OLD.normal() + PLAIN.random()": "",
+    "lambda i: (np.random.seed(i), normal())": "",
+    "lambda i: (reseed(i), gauss(), random.random())": "",
+    "lambda i: (OLD.seed(i), OLD.normal(), PLAIN.seed(i), PLAIN.random())": "",
+    "lambda i: np.random.Generator(RNG.bit_generator.jumped(i)).random()": "",
+    "lambda i: toys.idle()": "",
+    "lambda i: pathlib.Path('yield').write_text('70')": "leaves .*/yield, which would not come home",
+    "lambda i: os.system('mkdir out; echo 70 > out/yield')": "leaves .*/out/yield",
+    "lambda i: open(os.path.expanduser('~/yield'), 'w').write('70')": "leaves .*/yield",
+    "lambda i: open('sent.txt', 'a').write('70')": "leaves .*/sent.txt",
+    "renamed": "leaves .*/whole",
+    "in_temp": "",
+    "lambda i: open('sent.txt', 'r+').read()": "",
+    "lambda i: os.system('echo 1 > scratch; rm scratch')": "",
+    "lambda i: open(os.path.expanduser('~/' + chr(46) + 'a_packages_cache'), 'w').write('1')": "",
+}
+OF_ROOT = {
+    "lambda i: ROOT.gRandom.Gaus()": r"ROOT.gRandom.SetSeed\(seed\)",
+    "lambda i: ROOT.TH1D('h', '', 1, 0, 1).FillRandom('gaus', 5)": r"ROOT.gRandom.SetSeed\(seed\)",
+    "lambda i: ROOT.RooRealVar('x', '', 0, 1).randomize()": r"randomGenerator\(\).SetSeed\(seed\)",
+    "lambda i: TWO.Rndm()": SHARED,
+    "lambda i: THREE.Rndm()": SHARED,
+    "lambda i: (THREE.SetSeed(i + 1), THREE.Rndm(), ROOT.gRandom.SetSeed(i + 1), ROOT.gRandom.Gaus())": "",
+    "lambda i: ROOT.TRandom3(i + 1).Rndm() + ROOT.RDataFrame(3).Define('x', '2.0').Sum('x').GetValue()": "",
+}
+START_ROOT = "import ROOT\nTHREE = ROOT.TRandom3(42)\n(TWO := ROOT.TRandom2(0)).SetSeed(int('7'))\n"
+RUN = """
+import json
+with tess.Executor(send="sent.txt", memory="1GB") as grid:
+    futures = [grid.submit(fn, 1) for fn in FUNCTIONS]
+print(json.dumps([str(f.exception() or "") or "differs" * (f.result() != fn(1)) for fn, f in zip(FUNCTIONS, futures)]))
+"""
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize(("start", "cases"), [("", PLAIN), (START_ROOT, OF_ROOT)], ids=["plain", "ROOT"])
+def test_generators_and_files(tmp_path, monkeypatch, start, cases):
+    if start and not find_spec("ROOT"):
+        pytest.skip("needs ROOT")
+    for name in ("toys", "later"):
+        module = "import numpy as np\nRNG = np.random.default_rng(1)\ndraw, idle = lambda: RNG.random(), lambda: 1"
+        (tmp_path / f"{name}.py").write_text(module)
+    (tmp_path / "seeding.py").write_text("import numpy as np\nnp.random.seed(1)")
+    (tmp_path / "sent.txt").write_text("1")
+    (tmp_path / "main.py").write_text(f"{CALLS}{start}FUNCTIONS = [{', '.join(cases)}]{RUN}")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    said = json.loads(subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path))
+    fits = (re.search(want, got) if want else not got for want, got in zip(cases.values(), said, strict=True))
+    assert {case: got for case, got, is_fit in zip(cases, said, fits, strict=True) if not is_fit} == {}, "\n".join(said)
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_generator_that_is_an_argument_goes_on_in_one_call_only():
+    streams = np.random.default_rng().spawn(3)
+    with tess.Executor() as grid:
+        got = list(grid.map(lambda stream: stream.random(), streams, chunksize=2))
+        again = grid.submit(lambda stream: stream.random(), streams[0])
+    assert got == [stream.random() for stream in streams] and SHARED in str(again.exception())
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize(
+    ("fn", "options", "said"),
+    [
+        (len, {}, r"result is a bare int.*return tess.Sum\(x\)"),
+        (lambda events: [np.ones(3)] * 3, {"skip_failed": 9}, "result is a bare list"),
+        (lambda events: tess.Sum(np.random.normal()), {"check": False}, r"np.random.seed\(chunk.seed\)"),
+        (lambda events: tess.Sum(Path("skim").write_text("1")), {}, "leaves .*/skim"),
+        (count, {"reduce": lambda a, b: a + b}, "with no reduce="),
+    ],
+)
+def test_a_map_is_refused_in_its_first_range_and_not_tried_again(fn, options, said):
+    task = tess.map(fn, "wide", columns="x0", entries_per_step=100_000, **options)
+    with pytest.raises(tess.TaskFailed, match=said) as failure:
+        task.result()
+    assert [job["attempts"] for job in task.jobs()] == [1] and "Traceback" not in str(failure.value)
+
+
+@pytest.mark.usefixtures("grid")
+def test_declared_values_come_home_plain(tmp_path):
+    def fn(events, chunk):
+        np.random.seed(chunk.seed)
+        x = events.number.to_numpy()
+        ends = {"top": tess.Max(int(x.max())), "low": tess.Min(int(x.min())), "lumi": tess.Same(59.7)}
+        return ends | {"n": tess.Sum([len(x), 2 * len(x)]), "x": tess.Concat(x[x % 1000 == 0]), "r": {np.random.rand()}}
+
+    task = tess.map(fn, "tree", columns="number", entries_per_step=500, files_per_job=1, check=60)
+    got = task.result()
+    assert got.pop("x").tolist() == [0, 1000, 2000, 3000] and len(got.pop("r")) == 8
+    assert got == {"top": 3799, "low": 0, "lumi": 59.7, "n": [3800, 7600]}
+    task.get(tmp_path)
+    assert b"tess.joins" not in (stored := (tmp_path / "0/result.pickle").read_bytes())
+    assert pickle.loads(stored)[0]["top"] == 3799
+    with pytest.raises(tess.TaskFailed, match=r"declared tess\.Same"):
+        tess.map(lambda events: tess.Same(len(events)), "tree", entries_per_step=2500, files_per_job=1).result()
+
+
+def keeping(kind, wanted):
+    cutflow, counts, picked, seen, total = collections.Counter(), np.zeros(2), [], set(), 0
+
+    def fn(events):
+        nonlocal total
+        x = np.intersect1d(events.number.to_numpy(), wanted)
+        new, total = set(x.tolist()) - seen, total + len(x)
+        cutflow.update(passed=len(x)), picked.extend(x), seen.update(new), np.add(counts, len(x), out=counts)
+        answers = cutflow.copy(), tess.Sum(counts), tess.Concat(picked), tess.Sum(total), tess.Sum(len(new))
+        return (*answers, tess.Sum(len(x)))[kind]
+
+    return fn
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("wanted", [np.arange(3800), np.arange(1700, 1712)], ids=["all", "rare"])
+def test_what_a_function_keeps_between_calls_may_not_reach_its_answer(wanted):
+    *tasks, sound = (tess.map(keeping(kind, wanted), "tree", entries_per_step=500) for kind in range(6))
+    for task in tasks:
+        with pytest.raises(tess.TaskFailed, match="what earlier calls have left behind"):
+            task.result()
+    assert sound.result() == len(wanted)
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_generator_in_compiled_code_is_refused_from_the_second_call(tmp_path):
+    script = """\
+import ctypes, tess
+def toy(i): return ctypes.CDLL(None).lrand48()
+with tess.Executor(check=60) as grid:
+    first = grid.submit(toy, 0)
+    print(first.result() == toy(0), grid.submit(toy, 1).exception())"""
+    assert "is another at a second call" in (said := subprocess.check_output([sys.executable, "-c", script], text=True))
+    assert said.startswith("True")
+
+
+@pytest.mark.parametrize("name", ["output", "stream", "merge", "entries", "stay_up", "checkpoint"])
+def test_a_map_takes_no_option_that_it_would_drop(name):
+    with pytest.raises(tess.UsageError, match=f"does not take {name}"):
+        tess.map(count, "tree", **{name: "x"})
+
+
+def test_a_function_runs_only_where_it_is_traced(own_grid):
+    pilots = [one for one in json.loads((own_grid / "processes.json").read_text()) if one["role"] == "pilot"]
+    more = [f"--dir={own_grid}/odd", "--name=odd", "--tag=odd", "--no-tracing"]
+    untraced = subprocess.Popen([*pilots[0]["argv"], *more])
+    try:
+        with warnings.catch_warnings(action="ignore"):  # that no machine fits
+            task = tess.map(count, "tree", require="odd")
+            tess.submit("true", require="odd", estimate="1s").wait(120)
+        assert [job["attempts"] for job in task.jobs()] == [0]
+    finally:
+        untraced.terminate()
+        untraced.wait()
+    with pytest.raises(tess.UsageError, match="must be traced"):
+        tess.Executor(env={"TESS_TRACE": "0"})
+
+
+def test_a_result_of_release_0_8_is_joined_and_judged_as_it_was(tmp_path):
+    def stored(name, **evidence):
+        old = {"witnesses": [{"events": b""}], "flaws": {}, "added": set(), "files": set(), "ranges": 1} | evidence
+        value = {"n": 2, "rows": [name], "h": np.ones(2)}
+        (tmp_path / name).write_bytes(b"".join(map(pickle.dumps, ([value], "[]", pickle.dumps(old)))))
+        return tmp_path / name
+
+    evidence, flaws = witness.Evidence(), {"result['n']": " is not a sum"}
+    files = stored("a"), stored("b", flaws=flaws)
+    both = joins.reduced((part for file in files for part in results.parts(file, {}, evidence)), None)
+    np.testing.assert_equal(both.value, {"n": 4, "rows": ["a", "b"], "h": [2, 2]})
+    assert not evidence.faults
+    results.parts(stored("c", flaws=flaws, added={"result['n']"}), {}, evidence)
+    assert evidence.faults == {"result['n'] is not a sum"}
+
+
+def test_the_modules_import_each_other_in_no_circle():
+    def imported(file):
+        for node in ast.walk(ast.parse(file.read_text())):
+            if isinstance(node, ast.ImportFrom) and node.module.partition(".")[0] == "tess":
+                yield from [node.module[5:]] if node.module != "tess" else (alias.name for alias in node.names)
+            elif isinstance(node, ast.Import):
+                yield from (alias.name[5:] or "__init__" for alias in node.names if alias.name.startswith("tess"))
+
+    graph = {file.stem: set(imported(file)) for file in Path(tess.__file__).parent.glob("*.py")}
+    assert {*graphlib.TopologicalSorter(graph).static_order()} == graph.keys()
