@@ -32,7 +32,7 @@ func (r *relay) attend(p *poll) {
 	var news bool
 	switch {
 	case !local.GetAlone(): // the pilot may find a leader through another relay
-		req.Local, news = nil, r.silent() && r.ledger.Opened() && slices.Contains(req.GetMachine().GetTags(), api.NightsTag)
+		req.Local, news = nil, r.silent() && r.ledger.Opened()
 	case r.silent():
 		r.ledger.Hear(r.leases(), p.ask)
 		signal(r.changed)

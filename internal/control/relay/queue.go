@@ -6,13 +6,17 @@ import (
 	"example.org/tess/api"
 )
 
-// A request waits in one of three lanes.
+// A request waits in one of four lanes.
 const (
 	reporting = iota // it has reports, which go first
 	asking           // its pilot could take work
+	starting         // it tells the leader that a binding has arrived
 	renewing         // nothing waits for it
 	lanes
 )
+
+// startS is for how many seconds an attempt is taken to be news.
+const startS = 5
 
 func laneOf(req *api.SyncRequest) int {
 	freed := func(h *api.Held) bool { return h.GetPhase() == api.Held_PHASE_UPLOADING }
@@ -21,6 +25,8 @@ func laneOf(req *api.SyncRequest) int {
 		return reporting
 	case len(req.Held) < int(req.Machine.Total.Cores), req.Leaving, len(req.Peeked) > 0, slices.ContainsFunc(req.Held, freed):
 		return asking
+	case slices.ContainsFunc(req.Held, func(h *api.Held) bool { return h.GetUsage().GetWallS() < startS }):
+		return starting
 	}
 	return renewing
 }

@@ -34,7 +34,7 @@ const (
 func (r *relay) enqueue(p *poll) {
 	if p.alone() {
 		delete(r.due.newest, p.incarnation())
-	} else if r.due.add(p, laneOf(p.ask.Request)); p.lane == renewing {
+	} else if r.due.add(p, laneOf(p.ask.Request)); p.lane >= starting {
 		signal(r.renew)
 	} else {
 		signal(r.wake)
@@ -95,8 +95,9 @@ func (r *relay) nextRenewals(room int) (_ batch, more bool) {
 	b := batch{room: room}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.take(&b, starting, maxRenewals)
 	r.take(&b, renewing, maxRenewals)
-	return b, len(r.due.lanes[renewing]) > 0
+	return b, len(r.due.lanes[starting])+len(r.due.lanes[renewing]) > 0
 }
 
 // push sends whatever is urgent as soon as it is due. Batches form by themselves while all pushers are busy.
