@@ -3,10 +3,10 @@ package cache
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/outlier"
 )
 
@@ -19,10 +19,26 @@ func TestAPeerIsNotAccusedOnReadsAlone(t *testing.T) {
 	}
 }
 
-// One has a tenth of the other's rate, and the cache that samples them waits a second for a core itself.
-func TestAStarvedPeerIsFoundByACacheThatIsBusyItself(t *testing.T) {
-	_, _, vain := compare(1<<20, true, func(size int64) (own, rival outlier.Pace) {
-		return outlier.Of(2*time.Second, size), outlier.Of(time.Second+time.Second/10, size)
-	})
-	bugtest.Shows(t, vain > 0, "2563: the sampler's own delay hides a starved cache", vain)
+// A process cannot starve one of its caches, so the test adds to the waits that they have timed.
+func TestACacheThatWaitsForACoreFarLongerThanItsBusyPeersStepsAside(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 2, 1<<30)
+	c, peer := r.caches["c0"], r.caches["c1"]
+	var longer atomic.Int64
+	longer.Store(1)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(nap) {
+			for cache, wait := range map[*testCache]time.Duration{peer: 2 * slowNap, c: 2 * slowNap * time.Duration(longer.Load())} {
+				cache.standing.wakes.Note(cache.node.Name, 0, outlier.Pace{Busy: wait, Waited: wait})
+			}
+		}
+	}()
+	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(nap) {
+		if c.unfit() || peer.unfit() {
+			t.Fatal("one stepped aside while both were as busy")
+		}
+	}
+	longer.Store(20)
+	if r.awaitProblem(c, "longer for a core"); peer.unfit() {
+		t.Error("its peer stepped aside too")
+	}
 }

@@ -154,6 +154,9 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 		s.byName, s.lasts = map[string]note{}, func() time.Duration { return max(c.patience(), minProbeWait) }
 	}
 	c.standing.fetches = liveness.NewJudge(func() outlier.Rule { return liveness.MoveRule(n.Directory().Lease()) })
+	c.standing.wakes = liveness.NewJudge(func() outlier.Rule {
+		return outlier.Rule{Window: liveness.MoveRule(n.Directory().Lease()).Window, Floor: slowNap}
+	})
 	c.origins, c.stores = c.newUpstream(api.Role_ROLE_ORIGIN), c.newUpstream(api.Role_ROLE_STORE)
 	c.lenders = c.newUpstream(api.Role_ROLE_CACHE)
 	c.inbound, c.outbound = newPacer(n, c.members, inboundPath), newPacer(n, c.members, outboundPath)
@@ -169,7 +172,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 // Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
 func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
 	c.Blocks.Consult(leaveTimeout)
-	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchWays, c.sampleSuppliers, c.sampleLenders, c.watchStanding, c.watchWayIn, c.Blocks.Run, c.measure)...)
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchWays, c.sampleSuppliers, c.sampleLenders, c.watchStanding, c.timeWakes, c.watchWayIn, c.Blocks.Run, c.measure)...)
 	c.stop()
 	c.filling.Wait()
 	c.peers.Close()

@@ -24,6 +24,7 @@ type note struct {
 	Sent       int64              // to readers and peers
 	Disk       outlier.Pace       // of all that are in use
 	Fetching   outlier.Pace       // from origins
+	Waking     outlier.Pace       // of a sleeper
 	DoubtsDisk bool               `json:",omitempty"` // it asks the others to time theirs
 	FindsSlow  map[string]float64 `json:",omitempty"` // with the bytes a second that it gets elsewhere
 	AsksWayIn  int64              `json:",omitempty"` // the size of a sample
@@ -78,7 +79,7 @@ func (c *Cache) fetching() outlier.Pace {
 
 func (c *Cache) writeNote(h http.Header) {
 	n := note{
-		From: c.node.Name, Sent: c.counters.sent.Load(), Fetching: c.fetching(), FindsSlow: map[string]float64{},
+		From: c.node.Name, Sent: c.counters.sent.Load(), Fetching: c.fetching(), Waking: c.standing.wakes.Total(c.node.Name), FindsSlow: map[string]float64{},
 		AsksWayIn: c.standing.asks.Load(), WayIn: c.standing.wayIn.Load(),
 		Slow: c.standing.slow.Load(), Misses: c.ways.missed(1), Unanswered: c.members.unanswered(),
 	}
@@ -102,6 +103,7 @@ func (c *Cache) readNote(h http.Header, answer bool) (n note) {
 		last := c.answers.swap(n)
 		c.Blocks.Compare(n.From, n.Disk.Since(last.Disk))
 		c.standing.fetches.Note(n.From, 0, n.Fetching.Since(last.Fetching))
+		c.standing.wakes.Note(n.From, 0, n.Waking.Since(last.Waking))
 	} else {
 		c.callers.swap(n)
 	}

@@ -13,7 +13,7 @@ import (
 	"example.org/tess/internal/platform/outlier"
 )
 
-// Nothing goes around a file's owner, so a slow cache must step aside: when its disks or its way in are far behind
+// Nothing goes around a file's owner, so a slow cache must step aside: when its disks, its way in or its cores are far behind
 // its peers', or they find it far slower than their other sources.
 
 // It steps aside for its way in once wayStrikes samples in a row have lagged its peers', for which it waits up to wayLooks.
@@ -22,6 +22,7 @@ const wayStrikes, wayLooks = 2, 4 * outlier.Looks
 // standing is how a cache compares with its peers.
 type standing struct {
 	fetches *liveness.Judge // from origins, by member
+	wakes   *liveness.Judge // likewise, of sleepers
 	slow    atomic.Bool     // it has stepped aside for that
 	// asks is the size of the sample that it wants its peers to take of their ways in, and asked that which one wants of it.
 	asks, asked atomic.Int64
@@ -47,11 +48,27 @@ func (c *Cache) watchStanding(ctx context.Context) error {
 		case alone:
 		case s.wayLags.Load():
 			reason = "it fetches far more slowly than the other caches"
+		case s.wakes.Verdict(c.node.Name) == outlier.Slow:
+			reason = "it waits far longer for a core than the other caches"
 		case c.accused(last.sending):
 			reason = "the other caches find it far slower than their other sources"
 		}
 		s.slow.Store(reason != "" || c.Blocks.AllSlow())
 		c.ail(slow, reason)
+	}
+	return nil
+}
+
+// A sleeper asks to be woken after nap. A mean of up to slowNap is never slow.
+const nap, slowNap = 50 * time.Millisecond, 200 * time.Millisecond
+
+// timeWakes measures how long this process waits for a core. Its peers cannot tell that from their own waits, which are in all that they time.
+func (c *Cache) timeWakes(ctx context.Context) error {
+	for last := time.Now(); ctx.Err() == nil; {
+		time.Sleep(nap)
+		took := time.Since(last)
+		c.standing.wakes.Note(c.node.Name, 0, outlier.Of(took, 0))
+		last = last.Add(took)
 	}
 	return nil
 }
