@@ -25,9 +25,7 @@ func (s *service) dropEnded(ctx context.Context) error {
 			for _, j := range jobs {
 				req.Jobs = append(req.Jobs, j.id())
 			}
-			call, cancel := context.WithTimeout(ctx, liveness.Patience(s.node.Directory().Lease()))
-			resp, err := custody.Ended(call, req)
-			cancel()
+			resp, err := custody.Ended(dial.WithPatience(ctx, liveness.Patience(s.node.Directory().Lease())), req)
 			if err != nil {
 				return err
 			}

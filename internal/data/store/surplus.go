@@ -232,7 +232,5 @@ func (s *server) homes(ctx context.Context, objects []string) (map[string]string
 }
 
 func (s *server) askLeader(ctx context.Context, req *api.DropCopiesRequest) (*api.DropCopiesResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*s.patience())
-	defer cancel()
-	return api.NewCustodyClient(s.Control, dial.MatchmakerURL).DropCopies(ctx, req)
+	return api.NewCustodyClient(s.Control, dial.MatchmakerURL).DropCopies(dial.WithPatience(ctx, 10*s.patience()), req)
 }

@@ -91,10 +91,8 @@ func (p *Pilot) enter(ctx context.Context) (*uplink, error) {
 
 // renew trades the site's token for a session and a fresh directory.
 func (u *uplink) renew(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-	defer cancel()
 	defer u.toGrid.CloseIdleConnections()
-	resp, err := u.grid.Enter(ctx, &api.EnterRequest{Pilot: u.name, AllCaches: true})
+	resp, err := u.grid.Enter(dial.WithPatience(ctx, 30*time.Second), &api.EnterRequest{Pilot: u.name, AllCaches: true})
 	if dial.Final(err) {
 		return fmt.Errorf("%w: %w", errRefused, err)
 	}
