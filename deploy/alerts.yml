@@ -52,10 +52,10 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: Jobs are due to commit and none does.
+          summary: Jobs are due to commit and none does, or a region keeps losing its work.
           action: >-
             Check in `tess grid` that two stores are up and not full, and that pilots can reach them. `tess why
-            TASK` explains one task.
+            TASK` explains one task. If `tess grid --check` names a region, check its link and its machines' load.
       - alert: TessStoreNearlyFull
         expr: max(tess_grid_problems{check="store_space"}) > 0
         for: 10m

@@ -117,4 +117,4 @@ While other work also shared the two cores, `TestSmallNightKeepsEveryPromise` fa
 With the cores kept free the replay ended in 77 s, against 57 s for 0.7.0, in one run each.
 
 The whole suite then ran on `78da92d3`. The demo took 4 minutes and the tests 54, of which `e2e` took 36. **Four tests failed.** Three showed faults of the product: an abandoned search was given as a refusal, [4980](bugs/4980-third-copy-is-never-dropped.md) and [4981](bugs/4981-first-job-is-not-stocked.md).
-The fourth was the test's: with no locale, Chromium did not save a file whose name is not ASCII. 4981 is open, and its test no longer meets it. The other three are mended.
+The fourth was the test's: with no locale, Chromium did not save a file whose name is not ASCII. All four have since been mended.

@@ -6,8 +6,8 @@
 
 **Cause.** The stock of a region that is away runs last elsewhere, for up to four hours. We had wrongly taken a small task's waiting jobs to be released after five minutes.
 
-**Fix.** That fix was undone.
+**Fix.** That fix was undone for release 0.8. A small task is now never set aside.
 
-**Test.** The tester's script. The expected failure of 4981 turns red if such a job is stocked again.
+**Test.** `TestASmallTaskDoesNotWaitForTheRegionThatHasItInStock`.
 
-**Cost.** 4981 is open.
+**Cost.** That of 4981.
