@@ -292,9 +292,7 @@ func (n *Node) poll(ctx context.Context) error {
 		return n.join(ctx)
 	}
 	hold := StatusInterval(n.Directory())
-	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
-	defer cancel()
-	call, cutShort := context.WithCancel(ctx)
+	call, cutShort := context.WithCancel(dial.WithPatience(ctx, hold+callTimeout))
 	defer cutShort()
 	number, wanted := n.polls.begin(cutShort)
 	if wanted {

@@ -33,8 +33,7 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	ctx = dial.WithPatience(ctx, callTimeout)
 	req := &api.JoinRequest{Role: n.Role, Address: n.Address, Host: n.alias, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary, Fallback: fallback, Proves: true}
 	req.Folder = n.folderNow()
 	req.Denials = n.Denials()
