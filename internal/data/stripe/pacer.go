@@ -7,13 +7,15 @@ import (
 
 // Lanes are for a path that one connection cannot fill. On a link that is full they gain nothing, and only take the shares of other
 // connections, among them those on which a region gets its work. A full link shows as a queue, which lengthens the round trip.
-// So while it is longer than the path's shortest, an upload's lanes pause, down to one. They resume one by one when it is not.
+// So while that stays longer than the path's shortest, an upload's lanes pause, down to one. They resume one by one when it is not.
 //
 // A sender that goes through a proxy sees only the way to that, and a link that drops packets without queuing them shows nothing.
 
 const (
 	// fullQueue is the delay in queues at which a link counts as full.
 	fullQueue = 25 * time.Millisecond
+	// A queue that lasts less than standing may be of a burst, or of connections that are finding their speed.
+	standing = 2 * time.Second
 	// leastLook is the shortest time between two changes, and how often a lane that has paused looks again.
 	leastLook = 20 * time.Millisecond
 )
@@ -29,6 +31,7 @@ type pacer struct {
 	first          gauge // of the lane that never pauses, and so always knows
 	lanes, allowed int
 	next           time.Time // when the last change will have shown
+	clear          time.Time // when there was last no queue
 }
 
 // join adds a lane, and returns what it calls before it takes frames.
@@ -37,7 +40,7 @@ func (p *pacer) join(g gauge) (turn func()) {
 	defer p.mu.Unlock()
 	rank := p.lanes
 	if rank == 0 {
-		p.first = g
+		p.first, p.clear = g, time.Now()
 	}
 	if p.allowed == rank {
 		p.allowed++
@@ -55,10 +58,10 @@ func (p *pacer) look() (allowed int) {
 	defer p.mu.Unlock()
 	if now := time.Now(); now.After(p.next) {
 		roundTrip, queued := p.first()
-		if p.next = now.Add(max(roundTrip, leastLook)); queued > fullQueue {
+		if p.next = now.Add(max(roundTrip, leastLook)); queued <= fullQueue {
+			p.allowed, p.clear = min(p.allowed+1, p.lanes), now
+		} else if now.Sub(p.clear) > standing {
 			p.allowed = max(p.allowed*3/4, 1)
-		} else {
-			p.allowed = min(p.allowed+1, p.lanes)
 		}
 	}
 	return p.allowed
