@@ -1,5 +1,7 @@
 # Tokens: one HMAC key per audience
 
+Release 0.9 adds signatures to these: see [granted rights](granted-rights.md).
+
 ## The problem
 
 Every connection needs TLS and a scoped credential, servers must check credentials through a control outage, and the leader

@@ -39,3 +39,5 @@ Giving up the promise would end only the first. The second ends only when every 
 **What stays open.** Both parts.
 
 **Test.** `TestARegionsStoreCannotReadTheCentresOutputs` and `TestABackupFromBeforeAKeyWasRetiredDoesNotGiveTheNextKey` are expected to fail.
+
+**Since 0.9.** Both tests have become real ones, by [signatures and a gate for backups](../granted-rights.md). That entry says what is left.

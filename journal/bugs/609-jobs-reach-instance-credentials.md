@@ -15,3 +15,5 @@
 **No silent fallback.** A pilot that cannot raise the fence now exits, unless its site gives `--lend-metadata` or `--allow-unguarded`. Jobs that are not isolated are fenced too (`TestAProgramThatIsNotIsolatedIsFencedToo`), and with `--cloud` their pilot is refused.
 
 **Still open.** Without `--cloud`, such a job can on purpose have another process of its account connect, or [close its memory](4732-undumpable-process-could-not-connect.md). It has all that account's rights, so no rule tells it from the pilot. `TestAJobThatIsNotIsolatedHasAnotherProcessConnect` is expected to fail.
+
+**Since 0.9.** Such a pilot [refuses to start](../account-secrets.md) unless its site has said that jobs may reach the service.

@@ -18,3 +18,5 @@
 
 **Pilots that cannot be asked.** As it starts, a pilot now searches its mounts for this account's pilots' folders, and refuses one that would show any (`TestAMountThatHoldsAnUnseenPilotsFolderIsRefused`). That finds dead pilots, and those of other machines.
 The search ends after four levels, 2,000 folders or 5 s, since a mount may be vast. A folder that is deeper or made later is still shown, and so is a token, which has no name to search for.
+
+**Since 0.9.** Pilots [leave a record, and refuse a shared file system](../account-secrets.md).
