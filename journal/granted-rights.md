@@ -36,7 +36,7 @@ CPU time from `BenchmarkTokens`, on an AMD EPYC that was heavily loaded. A job h
 The last two columns are arithmetic. Checking a job's two receipts takes 7 µs in all, where two Ed25519 checks would add 115. A session's seal takes 1.3 µs for each request of a pilot.
 A server checks a signature once, in 60 µs, and later tokens under it in 3.4 µs. A signature and its path add about 220 characters to a capability.
 
-Then whole leaders, with `tessbench control --pilots 2000 --queued 30000 --rate 140 --duration 8s --regions 4 --users 200 --connections 200`, built four ways and run in turn.
+Then whole leaders, with `tessbench control --pilots 2000 --queued 30000 --rate 140 --duration 8s --regions 4 --users 200 --connections 200`, built four ways and run in turn, in two series on neighbouring commits.
 Its jobs have one or two inputs. Other work kept the load between 130 and 1,300, so full speed varied from 3,900 to 16,000 commits a second, and only the CPU time means anything.
 
 | Build | Leader's µs for each commit, every run | Median | Relays' median |
@@ -46,7 +46,7 @@ Its jobs have one or two inputs. Other work kept the load between 130 and 1,300,
 | **One for each job** | 264, 269, 300, 301, 332, 358 | 300 | 130 |
 | One for each 32 capabilities of a relay's pull | 225, 249, 312 | 249 | 118 |
 
-At 70 commits a second the median time to a match was 3 to 11 ms for all four, with no order among them.
+At 70 commits a second the median time to a match was 3 to 11 ms for all four, with no order among them. One run with no proofs had 169 ms.
 
 [Signing a whole pull](one-signature-a-pull.patch) saves about 40 µs a job, or 0.4 cores at 10,000 a second. I left it out. Signing is done outside the leader's one loop, which is what limits it.
 And a pull is cut by its size in bytes, which that patch no longer knows until the end. Apply it if the leader ever runs short of cores.
