@@ -3,8 +3,8 @@ package e2e
 import (
 	"os"
 	"slices"
-	"syscall"
 	"strings"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
