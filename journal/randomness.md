@@ -18,6 +18,7 @@ That took 300 lines, left three known issues (4801, 4873, 4963), and was wrong a
 
 Generators are found by a walk from the function and the user's modules, which stops at installed ones. A scan of the whole heap would also find `tempfile`'s.
 A module that the call imports is walked as soon as it has run. A generator that the call makes and keeps, as under `functools.cache`, is refused too, since each job would make the same one.
+The first version also looked inside packages' objects for those, and refused a global model of scikit-learn, which makes one at each `fit`.
 
 ## Seeding in the call must pass
 

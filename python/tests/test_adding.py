@@ -296,4 +296,4 @@ def test_sparse_arrays_are_added_as_dense_ones_are():
     sparse = pytest.importorskip("scipy.sparse")
     assert adding.add(*[sparse.csr_array(np.array([[100]], "i1"))] * 2).sum() == 200
     with pytest.raises(Refusal, match="a boolean"):
-        adding.add(*[sparse.csr_array([[True]])] * 2)
+        joined(Sum(sparse.csr_array([[True]])))

@@ -4,6 +4,7 @@ import collections
 import functools
 import importlib.util
 import operator
+import subprocess
 import sys
 import threading
 from types import SimpleNamespace
@@ -70,3 +71,38 @@ def test_an_empty_sample_is_left_out(run):
     assert run(len, ["empty", "tt"]) == 60
     with pytest.raises(tess.Error, match="any entries"):
         run(len, "empty")
+
+
+STAND_IN = {
+    "__init__.py": "",
+    "processor.py": "def accumulate(values): return sum(values)",
+    "nanoevents.py": """\
+import types
+class NanoAODSchema: pass
+class NanoEventsFactory:
+    def from_root(file, treepath, entry_start, entry_stop, **options):
+        read = lambda: file[treepath].arrays(["number"], entry_start=entry_start, entry_stop=entry_stop)
+        return types.SimpleNamespace(events=read)
+""",
+}
+SESSION = """\
+import json, numpy as np, tess.coffea
+class Smearing:
+    def __init__(self): self.rng = np.random.default_rng(1)
+    def process(self, events): return self.rng.normal()
+vars(json)["cut"] = 25
+for processor in (lambda e: int(sum(e.number)), lambda e: int(sum(e.number > getattr(json, "cut", 0))), Smearing()):
+    try: print(tess.coffea.run(processor, "tree", send="coffea", entries_per_step=1000, check=60))
+    except tess.TaskFailed as error: print(" ".join(str(error).split()))
+"""
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_processor_is_compared_with_the_session_and_held_to_the_rules(tmp_path):
+    (tmp_path / "coffea").mkdir()
+    for name, text in STAND_IN.items():
+        (tmp_path / "coffea" / name).write_text(text)
+    command = [sys.executable, "-W", "error::UserWarning", "-c", SESSION]
+    sound, lacking, drawing = subprocess.check_output(command, cwd=tmp_path, text=True).splitlines()
+    assert sound == str(sum(range(3800)))
+    assert "999 in the job, and 974 here" in lacking and "jobs cannot share" in drawing

@@ -26,6 +26,7 @@ from random import gauss, seed as reseed
 import toys
 RNG, OLD, PLAIN = np.random.default_rng(42), np.random.RandomState(1), random.Random(1)
 STREAMS, HOLDER, TREE = np.random.default_rng().spawn(2), types.SimpleNamespace(rng=RNG), np.random.SeedSequence(5)
+MODEL = __import__("argparse").Namespace()  # stands for a package's
 def closed(rng): return lambda i: rng.random()
 @functools.cache
 def lazy(): return np.random.default_rng(7)
@@ -65,6 +66,7 @@ PLAIN = {
     "lambda i: (OLD.seed(i), OLD.normal(), PLAIN.seed(i), PLAIN.random())": "",
     "lambda i: np.random.Generator(RNG.bit_generator.jumped(i)).random()": "",
     "lambda i: toys.idle()": "",
+    "lambda i: setattr(MODEL, 'rng', np.random.RandomState(i)) or MODEL.rng.rand()": "",
     "lambda i: pathlib.Path('yield').write_text('70')": "leaves .*/yield, which would not come home",
     "lambda i: os.system('mkdir out; echo 70 > out/yield')": "leaves .*/out/yield",
     "lambda i: open(os.path.expanduser('~/yield'), 'w').write('70')": "leaves .*/yield",
@@ -134,7 +136,7 @@ def test_a_map_is_refused_in_its_first_range_and_not_tried_again(fn, options, sa
     task = tess.map(fn, "wide", columns="x0", entries_per_step=100_000, **options)
     with pytest.raises(tess.TaskFailed, match=said) as failure:
         task.result()
-    assert [job["attempts"] for job in task.jobs()] == [1] and "Traceback" not in str(failure.value)
+    assert [job["attempts"] for job in task.jobs()] == [1] and "retry" not in str(failure.value)
 
 
 @pytest.mark.usefixtures("grid")

@@ -20,11 +20,12 @@ from tess.command import Refusal
 
 _SCALARS = {int, float, bool, str, bytes, type(None)}
 _OPAQUE = "tess.", "logging"  # the modules whose objects are not looked into
+_HOLDERS = "builtins", "collections", "functools", "types", "numpy.random"
 _MOST_HASHED = 16 << 20  # bytes of an array
 _kind_of: Callable[[Any], str] = functools.cache(generators.kind_of)
 
 
-def _reachable(roots: Iterable[object], own: Container[str]) -> Iterator[Any]:
+def _reachable(roots: Iterable[object], own: Container[str], into_packages: bool = True) -> Iterator[Any]:
     modules = sys.modules.copy().items()
     seen = {id(vars(one)) for name, one in modules if name not in own and issubclass(type(one), ModuleType)}
     seen.add(id(sys.modules))
@@ -35,7 +36,9 @@ def _reachable(roots: Iterable[object], own: Container[str]) -> Iterator[Any]:
         elif id(item) not in seen and not (issubclass(type(item), type) and item.__module__ not in own):
             seen.add(id(item))
             yield item
-            if type(item) is not FrameType and not str(type(item).__module__).startswith(_OPAQUE):
+            home = str(type(item).__module__)
+            is_open = not home.startswith(_OPAQUE) if into_packages else home in own or home.startswith(_HOLDERS)
+            if is_open and type(item) is not FrameType:
                 waiting += gc.get_referents(item)
 
 
@@ -118,7 +121,8 @@ class Guard:
         return answer
 
     def _find_survivors(self) -> None:
-        for item in _reachable([*self._code, *self._modules], self._got.own):
+        """A package's object may keep one that it makes anew at each use, as a model of scikit-learn does."""
+        for item in _reachable([*self._code, *self._modules], self._got.own, into_packages=False):
             is_new = _kind_of(type(item)) and id(item) not in self._generators and id(item) not in self._given
             if is_new and type(item).__name__ != "SeedSequence":  # which has no numbers of its own
                 raise self._refusal(f"keeps a {type(item).__name__} for later calls", type(item).__name__)

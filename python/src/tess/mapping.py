@@ -1,10 +1,12 @@
 """tess.map: a function over every entry of a dataset, reduced on the grid."""
 
+import json
 import math
 import tempfile
 import time
 import warnings
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from numbers import Integral
 from pathlib import Path
@@ -60,7 +62,17 @@ class MapTask(Task, Generic[T]):
         start = time.monotonic()
         super()._wait(timeout, progress, None if self.reduce_id else warn)  # the merge has the same caveats
         if self.reduce_id:
-            Task(self.reduce_id)._wait(None if timeout is None else start + timeout - time.monotonic(), False, warn)
+            left = None if timeout is None else start + timeout - time.monotonic()
+            MapTask[T](self.reduce_id)._wait(left, False, warn)
+
+    def _explain(self, summary: str) -> TaskFailed:
+        """The command's advice is to retry, which does not help a function that has broken a rule."""
+        if (failed := super()._explain(summary)).job and failed.traceback:
+            with suppress(Error):
+                attempts = json.loads(run("show", "--json", failed.job))["jobs"][0]["attempts"]
+                if any(attempt["exit_code"] == parcel.EXIT_FINAL for attempt in attempts):
+                    return TaskFailed(f"task {self.id} is refused", failed.job, failed.file, failed.traceback)
+        return failed
 
     def cancel(self) -> None:
         for task in {self.id, self.final_id}:

@@ -28,7 +28,6 @@ from tess.guard import Budget, Guard
 from tess.protocol import steps
 from tess.witness import Evidence, Witness
 
-_EXIT_FINAL = 86  # the grid does not try such a job again
 _MEMBER = "TESS_FUNCTIONS"  # tells the processes that a function spawns which member of the application has it
 _MOST_MEMORY = 1 << 30  # that a call may have taken, to be repeated at home
 
@@ -76,7 +75,7 @@ def _set_up(got: receiving.Received) -> receiving.Received:
 def _report(got: receiving.Received | None, _kind: object, error: BaseException, trace: TracebackType | None) -> None:
     if isinstance(error, Refusal):
         print(error, file=sys.stderr, flush=True)
-        os._exit(_EXIT_FINAL)
+        os._exit(parcel.EXIT_FINAL)
     for name, lines in pickle.loads(parcel.read("sources")).items():
         linecache.cache[name] = (0, None, lines, name)
     theirs = trace  # starts after the last call from here
