@@ -80,6 +80,28 @@ A restart still costs a survey: 56M questions, 6 GB and three minutes at that si
 Curing that means deleting on absence. But names are hierarchical, so a removed task's tombstone covers all those of its jobs and attempts, and those can go whoever has read them.
 What is left is one for each task and upload.
 
+## A restart asks nothing
+
+A survey at each restart was the price of seeing a rollback. A store cannot know that its disk is old, so any cheaper way needs a witness.
+
+| Option | Verdict |
+|---|---|
+| Digests of ranges of names | Stores hold different objects, and races and full stores make placement differ from any formula. One stray object in a range makes the whole range differ. |
+| A filter of each store's objects | A false match would hide a lost copy. |
+| A counter of writes, of which peers remember the highest that they have relied on | It would cover crashes too. But a store that receives a copy relies on the sender's before that is synced, so each new object must be counted once more, and each store needs a durable mark of how far it has counted, which dropped and surplus copies move back. Not built: too many ways to lose a copy unseen. |
+| The leader as witness | Stores start and take uploads without one. |
+| **A seal at a stop in good order, which a peer accepts only from the last generation that it saw** | Chosen. `store/seal.go` has the rule. |
+
+BENCH
+
+Three things went wrong on the way:
+
+- A store can run, take copies and return to its older seal, all between two greetings. So what is sent to or by a generation that has not been seen goes to the backlog.
+- A regional store that had been away for long skipped its own survey, and the copies that the centre had made meanwhile stayed for ever, since the centre does not ask other regions about objects that have enough. Its own survey now stands only if it was away for under a lease and a half.
+- A store with several disks does not begin at generation 0, so its seal was never believed.
+
+A crash still costs a survey, and so does an absence of two leases, after which the others must copy anyway. If two stores restart between checks, the leader still compares the log with them. Upgrades, new options and quick reboots are free, once both runs are of 0.9.
+
 ## The full-store test that never saw the check pass
 
 The test fills three stores of 10 MB with two copies of 25 outputs of 0.4 MB. Repeating it eight times at once on a busy machine showed two causes, both the product's:

@@ -12,7 +12,6 @@
 A store that is down is removed only after the repair, which reads and verifies each copy that it sends. A lost disk is gone before any check. No check can see damage that comes after its reading.
 
 **Test.** `TestAStoreThatHasReadForACheckHasFoundItsBadCopies`, `TestADrainVerifiesTheCopiesThatStay`, `TestTheCheckDoesNotPassOverABadCopy`.
-`known-issues/104-large-store-is-not-read.py` shows what stays open, and is expected to fail.
 
 **Cost.** A passing check reads up to 1 GiB on each small store. A drain reads as much as it sends, and starts over if a store restarts; the stores that stay must be of this release. New optional fields in the protocol. Times are not measured.
 
@@ -22,4 +21,4 @@ A store that is down is removed only after the repair, which reads and verifies 
 A plain check also names the stores whose copies it has only counted. `store.TestDamageOnOneDiskHasTheOtherCopiesOfItsObjectsRead` shows both, and `matchmaker.TestACheckNamesTheStoresThatItHasNotRead` the warning.
 One bad bit now costs the other stores a reading of as much as that store holds, at full speed, and at most a tenth of their time if it goes on. That is not measured.
 
-**Still open** for a disk that fails with no sign, while the other copy has damage that nothing has read yet. Until it is read, a damaged copy looks like a sound one, and a check that read 100 TB would hold up each restart of an upgrade for days.
+**Ended** by making [three copies](../three-copies.md) the default. `TestByDefaultAnOutputOutlivesUnseenDamageAndALostDisk` shows it. With two copies, a damaged one still looks sound until it is read, which now takes a week at most.

@@ -1,10 +1,10 @@
 # Both copies of an output may be at one site while the other is away
 
-**Found by** an independent model reviewer of the stated limits. **Open.**
+**Found by** an independent model reviewer of the stated limits.
 
 **How it shows.** The central stores are at two sites, and one site is down. An output commits on two stores of the other, and would be lost with that site. The check fails until it has been copied. A region's stores never do this: they wait for a second site.
 
-**Why it is open.** With one site left, a grid can either commit there or commit nothing. It is promised to work on after the loss of a site, so no placement gives both. The loss takes a second site's failure before repair.
+**Why it stayed open.** With one site left, a grid can either commit there or commit nothing. It is promised to work on after the loss of a site, so no placement gives both. The loss takes a second site's failure before repair.
 
 **What was tried.** [A patch](../two-regions.patch) made every commit wait for a second site, and counted a region as one site.
 
@@ -15,4 +15,4 @@
 
 An output cannot both stay off its region's link and outlive the region. The operator chooses: with stores at only one of a region's sites, each output has a copy there and one at the centre.
 
-**Test.** `TestAnOutputIsAtTwoSitesWhenItGetsItsReceipts` is expected to fail.
+**Ended** by [waiting for a second site](../two-sites.md). `TestAnUploadWaitsForASecondSite` and `TestReceiptsOfOneSiteCountOnlyIfTheGridHasNoOther` show it.

@@ -18,4 +18,4 @@ The matchmakers know no mount at the first start after an upgrade, or if the fol
 **Second fix.** The machine's fstab tells of a disk that tess has never seen. A store waits while its folder lies under a listed mount point with nothing mounted, whether that folder is new or old. It leaves such a `--disk` out, and begins no delivery at such a destination.
 `TestNoStoreWritesUnderAMountPointThatItHasNeverSeenMounted` and `TestAPathUnderAListedMountPointNeedsItsMount` show it. The line of a disk that is gone for good must now be taken out of the fstab, as the message says.
 
-**Still open** for a disk that a script or a unit of systemd mounts, if the matchmakers have not seen it either. All the stores then look just like stores with new disks. `TestOutputsOutliveAllStoresFoldersComingLate` is expected to fail.
+**Ended** by [making stores only on purpose](../made-stores.md), which replaced both fixes and their tests. `TestNoStoreIsMadeByStartingItInAnEmptyFolder` and `TestAStoreIsLetInOnlyWhereItWasMade` show it.

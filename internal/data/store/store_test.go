@@ -329,9 +329,10 @@ func TestMembersAreServedAsProvedBlocks(t *testing.T) {
 
 // BenchmarkUpload is the whole path: TLS, two stores and both their fsyncs.
 func BenchmarkUpload(b *testing.B) {
-	for _, c := range []struct{ size, clients int }{{200, 1}, {200, 128}, {32 << 10, 128}, {64 << 20, 4}} {
-		b.Run(fmt.Sprintf("bytes=%d/clients=%d", c.size, c.clients), func(b *testing.B) {
-			g := newGrid(b, Config{}, "s0", "s1", "s2")
+	for _, c := range []struct{ size, clients, copies int }{{200, 1, 2}, {200, 128, 2}, {32 << 10, 128, 2}, {32 << 10, 128, 3}, {64 << 20, 4, 2}, {64 << 20, 4, 3}} {
+		b.Run(fmt.Sprintf("bytes=%d/clients=%d/copies=%d", c.size, c.clients, c.copies), func(b *testing.B) {
+			g := newGridOn(b, &api.Settings{LeaseS: 60, Copies: uint32(c.copies)}, anyAddress, Config{}, "s0", "s1", "s2")
+			waittest.Until(b, "the first surveys", g.surveyed)
 			files := []parcel.Source{parcel.Bytes("result", parceltest.Noise("", c.size))}
 			var jobs atomic.Int64
 			var wg sync.WaitGroup
