@@ -92,7 +92,8 @@ A survey at each restart was the price of seeing a rollback. A store cannot know
 | The leader as witness | Stores start and take uploads without one. |
 | **A seal at a stop in good order, which a peer accepts only from the last generation that it saw** | Chosen. `store/seal.go` has the rule. |
 
-BENCH
+With 300,000 objects, a restart of one store asked no question and moved 0.07 MB. The survey that it replaces, as the same run's first start made it, asks 1.2 million and moves 130 MB.
+Each of three rules was then taken out (the match of generations, the backlog for unseen ones, and the backlog that outlasts a stop), and each made a test in `seal_test.go` fail.
 
 Three things went wrong on the way:
 

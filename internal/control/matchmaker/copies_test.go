@@ -21,7 +21,7 @@ func soundPoll() storePoll {
 		delete(surveyed, name)
 		p.stores = append(p.stores, &api.Node{Name: name, Role: api.Role_ROLE_STORE, Draining: name == "a"})
 		p.answers[name] = storeclient.Holding{Generation: "1", Standing: &storeclient.Standing{
-			Status: new(api.NodeStatus), Surveyed: surveyed, Draining: []string{"a"}, Verifies: true, Read: true,
+			Status: new(api.NodeStatus), Surveyed: surveyed, Draining: []string{"a"}, Read: true,
 		}}
 	}
 	return p

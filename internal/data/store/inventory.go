@@ -86,7 +86,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 			read, all = s.hasRead(ticket, r.URL.Query().Has("deep")) // first, so that the rest has what it found
 		}
 		answer.Standing = s.standing()
-		answer.Standing.Verifies, answer.Standing.Read, answer.Standing.OnlyProbed = true, read, read && !all
+		answer.Standing.Read, answer.Standing.OnlyProbed = read, read && !all
 	}
 	return json.Marshal(answer)
 }

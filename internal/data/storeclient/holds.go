@@ -77,9 +77,8 @@ type Standing struct {
 	Copies   int         `json:"copies"` // that it counted for
 	Lost     int         `json:"lost"`   // objects whose copy it dropped and that no other store has
 	Missed   []ID        `json:"missed"` // up to HoldsBatch of the objects whose copy it dropped and that are not on two others
-	// Verifies is always set, for leaders of release 0.6. Read says that it has read its copies for the ticket of Inspect.
-	Verifies bool `json:"verifies"`
-	Read     bool `json:"read"`
+	// Read says that it has read its copies for the ticket of Inspect.
+	Read bool `json:"read"`
 	// OnlyProbed qualifies Read: it has too many copies, and has read none.
 	OnlyProbed bool `json:"only_probed,omitempty"`
 	// Revived says that a restore has lifted tombstones since the last audit, so the log may name objects that were deleted.
