@@ -90,6 +90,7 @@ What this one does not: a thief who also has a store reads the log from its disk
 
 - I took signing to be the whole job. With only that, the leader's own token passes through every regional store, which can show it to a central one. Binding tokens to certificates closed that, at one more signature in each handshake between servers.
 - Relays fill in a session's key if it names none, and narrow it to one user for a sighting. Both broke the leader's seal. The first bound no job in the dispatcher's tests, and would have shut out a site whose token a restore had reprieved.
+- A cache retries an order for ever, so one whose capability had ended with a retired key would have stalled its jobs. I found that by reading. A retirement now has each cache start again with a snapshot.
 - Guarding only the stores left another region's cache as a way to the same output, by file number and size alone.
 
 ## What stays open

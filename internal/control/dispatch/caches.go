@@ -38,6 +38,7 @@ type cache struct {
 	name, region string
 	incarnation  uint64
 	seq          uint64
+	oldestKey    uint32 // at its snapshot. The capabilities in its orders end with their key, so it then starts again.
 	complete     bool // its snapshot has arrived in full
 	down         bool // it must start again with a snapshot
 	prompted     bool // it has been asked to tell
@@ -97,7 +98,8 @@ func (cs *caches) cache(caller *api.Claims) *cache {
 
 // tell applies a cache's changes, or returns false if it has missed earlier ones.
 func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
-	known := !c.down && c.incarnation == req.GetIncarnation()
+	oldestKey := slices.Min(cs.dir.GetKeyIds())
+	known := !c.down && c.incarnation == req.GetIncarnation() && c.oldestKey == oldestKey
 	switch {
 	case known && req.GetSeq() <= c.seq && (req.GetSeq() == c.seq || !req.GetReset_()):
 		return true // a repeat
@@ -108,7 +110,7 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 				cs.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, schedule.Held{Parts: st.GetParts(), Bytes: st.GetBytes()}, st.GetAgeS())
 			}
 		}
-		c.incarnation, c.down, c.stats = req.GetIncarnation(), false, nil
+		c.incarnation, c.oldestKey, c.down, c.stats = req.GetIncarnation(), oldestKey, false, nil
 		c.sent, c.next, c.defined = nil, &api.OrdersResponse{Reset_: true}, map[uint64]bool{}
 	case !known || req.GetSeq() != c.seq+1:
 		return false

@@ -22,3 +22,20 @@ func TestARelaySpeaksOnlyForPilotsThatALeaderHasLetIn(t *testing.T) {
 	push(g.Session("p", "r0"), report)
 	g.eventually("the job commits, as the pilot's own report says", func() bool { return g.job(task).State == queue.Committed })
 }
+
+func TestACacheIsOrderedAnewOnceTheKeyOfItsOrdersIsRetired(t *testing.T) {
+	g := start(t, nil)
+	g.register("a")
+	c := &teller{g: g, client: g.cache()}
+	c.snapshot()
+	must(g.Registry.RotateKey(t.Context(), &api.RotateKeyRequest{}))
+	g.Settle()
+	if c.tell(&api.TellRequest{}).GetNeedSnapshot() {
+		t.Error("it starts again while the old key is good")
+	}
+	g.eventually("the key is retired", func() bool {
+		_, err := g.Registry.RotateKey(t.Context(), &api.RotateKeyRequest{Retire: true})
+		return err == nil
+	})
+	g.eventually("it starts again", func() bool { return c.tell(&api.TellRequest{}).GetNeedSnapshot() })
+}
