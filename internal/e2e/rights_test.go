@@ -26,14 +26,14 @@ func callsByRole() map[api.Role]string {
 			Datasets/AddDataset Datasets/RemoveDataset Datasets/ShareDataset Datasets/ListArchive Datasets/FindAliases Datasets/ForgetFiles
 			Datasets/ListDatasets Datasets/ShowDataset Datasets/WarmDataset Datasets/Open Secrets/GetPathKey`,
 		api.Role_ROLE_ADMIN: `Admin/GetDirectory Admin/Apply Admin/IssueToken Admin/ListTokens Admin/Link Admin/DrainSite Admin/Revoke Admin/SetNodeState Admin/RotateKey
-			Admin/NoteBackup Quorum/Standing Quorum/DeclareLost Releases/GetRollout Releases/ReserveBuild Releases/AddRelease Releases/SetRelease Releases/RemoveRelease`,
+			Admin/NoteBackup Outputs/Verify Quorum/Standing Quorum/DeclareLost Releases/GetRollout Releases/ReserveBuild Releases/AddRelease Releases/SetRelease Releases/RemoveRelease`,
 		api.Role_ROLE_SITE:   `Grid/Enter Demand/Offer Releases/ForSite`,
 		api.Role_ROLE_RELAY:  `Grid/Join Grid/Watch Dispatch/Push Dispatch/Pull Dispatch/Alive Stocks/List Stocks/Fetch Stocks/Return Releases/FindBuild`,
 		api.Role_ROLE_CACHE:  `Warmth/Tell Warmth/Orders Custody/Ended`,
 		api.Role_ROLE_STORE:  `Outputs/Whereabouts Custody/Tombstones Custody/DropCopies`,
 		api.Role_ROLE_ORIGIN: `Custody/SetHash Replicas/Compare Replicas/Vouch`,
 		// No token that an admin issues is good for these. A login needs none, and servers sign their own for each other.
-		api.Role_ROLE_UNSPECIFIED: `Login/GetProvider Login/BeginDevice Login/PollDevice Login/Exchange Archive/List Archive/Hash Archive/HashAhead Archive/Rucio Handouts/Handed Tail/Look Tail/Fetch Tail/Follow Tail/Rebase`,
+		api.Role_ROLE_UNSPECIFIED: `Login/GetProvider Login/BeginDevice Login/PollDevice Login/Exchange Archive/List Archive/Hash Archive/HashAhead Archive/Rucio Handouts/Handed Tail/Look Tail/Fetch Tail/Follow Tail/Rebase Tail/Received`,
 	}
 }
 
@@ -44,7 +44,7 @@ func capabilitiesByRole() map[api.Role]string {
 		api.Role_ROLE_ADMIN: `BuildAccess.capability`,
 		api.Role_ROLE_SITE:  `EnterResponse.session SyncResponse.session SiteRelease.ticket Binding.output_capability Binding.checkpoint_capability`,
 		// These are not tried. They are signed as the rest of their binding is, or a caller only passes them back.
-		api.Role_ROLE_UNSPECIFIED: `PeekRequest.capability Parked.checkpoint_capability Parked.output_capability Piece.parts_capability Offer.capability Race.fork_capability Resume.fork_capability ` +
+		api.Role_ROLE_UNSPECIFIED: `PeekRequest.capability Parked.checkpoint_capability Parked.output_capability Piece.parts_capability LastLogs.capability Offer.capability Race.fork_capability Resume.fork_capability ` +
 			`File.capability Consignment.capability`, // or go to a server, for one file or object, and end only with their key
 	}
 }
