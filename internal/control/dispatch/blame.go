@@ -58,7 +58,6 @@ func (r *reconciler) judge(a *attempt, ended *api.Attempt, disproved []*queue.Ru
 			r.disenrol(p)
 		}
 	}
-	// The log has no cause while a member is of release 0.6.
 	blame := retry.BlameOf(&api.Report{Outcome: ended.GetOutcome(), Cause: a.cause, Usage: ended.GetUsage()})
 	if queue.Finished(ended.GetOutcome()) {
 		r.health.Finished(&a.pilot.health, ended.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED)

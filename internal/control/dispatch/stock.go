@@ -76,15 +76,7 @@ func (s stocks) logStock(ctx context.Context, region string, ids []schedule.JobI
 // by which a ticket offers work to reuse.
 func (s stocks) signer(ctx context.Context) string {
 	d := s.cfg.Node.Directory()
-	return fmt.Sprintf("%s/%.8x", auth.Caller(ctx).GetId(), sha256.Sum256(fmt.Append(nil, d.GetKeyIds(), d.GetProofsOnly(), d.GetRevoked(), s.mayLend())))
-}
-
-// mayLend reports whether no server is known to be of a release that would refuse a lent capability.
-func (s stocks) mayLend() bool {
-	return !slices.ContainsFunc(s.cfg.Nodes(), func(n *api.NodeState) bool {
-		role := n.GetNode().GetRole()
-		return n.GetStatus().GetVersion() != "" && !n.GetStatus().GetTakesLent() && role != api.Role_ROLE_MATCHMAKER && role != api.Role_ROLE_RELAY
-	})
+	return fmt.Sprintf("%s/%.8x", auth.Caller(ctx).GetId(), sha256.Sum256(fmt.Append(nil, d.GetKeyIds(), d.GetProofsOnly(), d.GetRevoked())))
 }
 
 // eachJob calls fn for those of some jobs whose tasks have not been removed.
@@ -114,7 +106,7 @@ func (s stocks) Fetch(ctx context.Context, req *api.Stock) (*api.Tickets, error)
 			ids = append(ids, schedule.JobID{Task: some.GetTask(), Job: job})
 		}
 	}
-	region, signer, lend := auth.Caller(ctx).GetRegion(), s.signer(ctx), s.mayLend()
+	region, signer := auth.Caller(ctx).GetRegion(), s.signer(ctx)
 	inStock, err := ask(ctx, s.Service, func(r *reconciler) map[schedule.JobID]schedule.Stocked {
 		all := make(map[schedule.JobID]schedule.Stocked, len(ids))
 		for _, id := range ids {
@@ -142,7 +134,7 @@ func (s stocks) Fetch(ctx context.Context, req *api.Stock) (*api.Tickets, error)
 		}
 		t := &api.Ticket{
 			Id: wireID(stocked.ID), Needs: &api.Needs{TimeS: stocked.Time, Tags: stocked.Tags},
-			MachineDiskBytes: stocked.MachineDisk, Steady: stocked.Steady, Signer: signer, Lend: lend,
+			MachineDiskBytes: stocked.MachineDisk, Steady: stocked.Steady, Signer: signer, Lend: true,
 		}
 		if err := builder.Complete(t); err != nil {
 			return err

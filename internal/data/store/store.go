@@ -243,9 +243,7 @@ func (s *server) followTombstones(ctx context.Context) error {
 		if s.caughtUp.Load() {
 			req.HoldS = hold.Seconds()
 		}
-		call, cancel := context.WithTimeout(ctx, 2*hold)
-		resp, err := custody.Tombstones(call, req)
-		cancel()
+		resp, err := custody.Tombstones(dial.WithPatience(ctx, 2*hold), req)
 		if err == nil {
 			if err = s.disk.ApplyTombstones(resp.GetPrefixes(), after, resp.GetLast()); err != nil {
 				s.Log.Error("cannot apply tombstones", "error", err)

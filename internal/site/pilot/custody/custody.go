@@ -75,7 +75,7 @@ func (c *Custody) Amend(req *api.SyncRequest, free func() *api.Resources) {
 		if !c.Kept(r.GetId()) && c.Possible() {
 			local.Entrusted = append(local.Entrusted, r)
 		}
-		if !local.Alone || r.GetId().GetHandout() == 0 { // a relay of release 0.6 passes on any request
+		if !local.Alone {
 			req.Held = append(req.Held, r.AsUpload())
 		}
 		return true
