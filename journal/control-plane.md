@@ -129,6 +129,8 @@ would halve what a collection marks. A quarter of what the leader allocates is H
 
 ### Pilots, relays and leases
 
+Relays have since come to [vouch for their pilots](thin-links.md).
+
 A pilot keeps one request waiting at a relay. The request lists all that the pilot holds, and the answer all that it has yet to learn, so lost and repeated messages are harmless.
 Relays batch requests to the leader, reports first, and repeat them when the leader changes. A binding is revealed only once it is logged.
 Requests, batches and commands are all cut by bytes.

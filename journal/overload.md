@@ -119,3 +119,32 @@ The same replay was held to four cores of a busy machine, and every server was p
 
 The guess was that some loop spins when answers are late. The profiles of the caches and matchmakers show none. The caches' largest part, a quarter, is writing and syncing saves, and the leader's dispatcher takes 7% of the matchmakers' time.
 So there is no one waste to remove, and nothing was changed. The pilots were not profiled.
+
+## After relays came to vouch for their pilots
+
+Late word of a call [no longer ends a lease](thin-links.md). The same replay on two shared cores, for 100 s, with both builds at once:
+
+| Build | Jobs committed | Attempts ended for silence |
+|---|---|---|
+| Release 0.8 | 118 | 530 |
+| With vouching | 109 | 281 |
+
+That is no gain in commits, as the bound above foretold. The silences that are left include those of pilots that the replay killed. Over 8 s of it the jobs had 2% of the two cores, and pilots, sandboxes and servers most of the rest.
+The replay goes on starting and reclaiming pilots at its own rate, whatever the grid can do, so it cannot show what a grid would do with less to start.
+
+[overload.sh](overload.sh) has a load that the grid does control: jobs of a tenth of a second, and a lease of 2 s, on two cores that other work shared. The aim was to keep 80% of the best rate of commits. Each figure is one run, in commits a second.
+
+| Slots | Release 0.8 | With vouching | And with jobs' sessions lowered |
+|---|---|---|---|
+| 8 | 15.7 | 16.6, 18.0, 17.5 | 15.2 |
+| 64 | | 19.9 | 13.5 |
+| 256 | 7.7, 15.8 | 11.6, 13.0, 11.2 | 11.7, 13.8 |
+| 512 | 10.8 | 14.9, 13.3 | 13.0 |
+
+So the aim is met at 32 slots for each core, and missed at 128 and 256, where the mean is 74% of that at 8 slots. Release 0.8 did not collapse under this load either, and the runs are too few and too noisy to show a gain over it.
+With 200 busy loops on the same cores for 20 s, both builds committed next to nothing, lost no lease, and made more than their usual rate in the following 10 s.
+
+**Jobs' niceness did nothing here.** Each sandbox is a session, and outside a cgroup that limits CPU Linux shares cores equally between sessions. So 256 jobs each weighed as much as the leader. [overload-session.patch](overload-session.patch) lowers the session too.
+With it no leader was lost in three runs of 256 or 512 slots, against four of five without. But commits did not rise, jobs beside 60 busy loops got a quarter as much done, and only root may do it more than ten times a second. A worker with a core for each job does not need it. It is not in the product.
+
+What is left is the machine's own: a pilot that is starved calls late, and is rightly taken for silent. `tess grid --check` now says so.

@@ -55,6 +55,20 @@ Once it left one job waiting for over 80 s. That did not recur in nine runs, and
 
 With every link slow, or every server starved, no cache stepped aside. Single callers still found some server slow for up to a third of the time, and at loads near 300 for most of it. That costs warnings.
 
+## A cache that is starved of CPU
+
+A peer's sample holds two waits for a core, its own and the cache's, and nothing in it tells them apart. But a process can measure its own. So each cache sleeps for 50 ms again and again, tells its peers how long that took, and is judged on it by the usual rule.
+Taking the sampler's own lateness off each sample was the other option. It was not built, since only some of that lateness falls on the sample's path.
+
+[starved-cache.sh](starved-cache.sh) holds a region with three caches to two cores, beside busy loops, and stops one cache for 99% of the time. These are the jobs of 400 that committed in 60 s, in one run each.
+
+| Busy loops | Starved, before | Starved, now | That cache dead | No fault |
+|---|---|---|---|---|
+| 6 | 47 | 314 | 338 | 391 |
+| 20 | 108 | 223 | 263 | 273 |
+
+No sound cache stepped aside in these runs. The cost is 20 wake-ups a second in each cache. A cache that gets its little time in slices under 200 ms apart is still judged only by its peers' samples.
+
 ## One unlucky sample
 
 A test of a slow cache still failed on a busy machine. A cache that had fetched nothing took its link for 16 KiB/s, so one sample that showed nothing used up its allowance for 17 minutes.
@@ -97,6 +111,5 @@ A slow server rests for 8 windows, twice as long at each relapse, up to 256. Slo
 
 - A server under four times slower than its peers, or one that still gives each caller 20 MB/s, keeps its share.
 - An origin's slow archive counts against it only as each wait ends, so the first few are sat out.
-- A cache that is starved of CPU may go unnoticed while its peers are overloaded too.
 - An output of over 16 MiB that is streamed, and not written to a folder, stays with the store at which it began.
 - Lenders in other regions are chosen by the planner, and saves have a rule of their own.
