@@ -12,8 +12,8 @@ A law branch returns digests of its outputs, since its archive has times in it.
 
 | Change | By itself |
 |---|---|
-| The session pauses OpenMP's pool before it forks, with `omp_pause_resource_all`. The fork had waited for threads that it lacked. | XGBoost's check takes 0.2 s, and gives a verdict. |
-| The first pass has 2 s, and takes only calls that were quick in the job. | `result()` took 0.2 to 0.8 s for 18 of 20 everyday maps, and 2.1 and 2.5 s for the two that compile C++. |
+| The session pauses OpenMP's pool before it forks, with `omp_pause_resource_all`. The fork had waited for threads that it lacked. | XGBoost's check takes 0.14 s, and gives a verdict. Without it, the fork hangs until its time is up. |
+| The first pass has 2 s, and takes only calls that were quick in the job. | `result()` took 0.2 to 0.8 s for 20 of 22 everyday maps, and 2.1 and 2.5 s for the two that compile C++. |
 | Only the seconds that the fork computes or sleeps are counted. | The first version subtracted the kernel's figure for waiting for a processor. At a load of 500 on 32 cores, three of 56 tests then got no verdict: that figure lags, and leaves out waits for the kernel's locks. |
 | A check that cannot be made is silent, unless `check=` is a number. | No warning for a timer, a smeared histogram, `chunk.url`, or a reopened notebook. |
 
@@ -34,7 +34,7 @@ Histograms, fits, RooFit, RDataFrame, `LoadMacro`, ACLiC and `gSystem.Load` all 
 
 ## Size
 
-The package fell from 7,413 lines to about 6,700, and the aim was under 5,500. The trials, the tracking of generators, the second worker and the stand-ins for a tracer took 1,365 lines with them in ten modules.
+The package fell from 7,413 lines to about 6,700, and the aim was under 5,500. The trials, the tracking of generators, the second worker and the stand-ins for a tracer took 1,366 lines with them in ten modules.
 The rules that replace them have about 470. No module imports another in a circle, which a test checks.
 
 What is left to delete is the reading of sources for packages' settings (`assigned.py`, `effects.py` and `settings.py`, 495 lines) and the comparison of values inside functions (about 130).

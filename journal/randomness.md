@@ -12,7 +12,7 @@ That took 300 lines, left three known issues (4801, 4873, 4963), and was wrong a
 |---|---|
 | Seed every generator anew in each job | Toys are independent, but a user who gave a seed cannot reproduce them, and is not told. |
 | Refuse a function that can reach a generator | A model reviewer's prototype did. It refuses a module whose `rng` only made the toy input, and `rng.SetSeed(chunk.seed)`. |
-| Send a generator in a state that cannot be drawn from | A twister of zeros makes `TRandom3` and `gauss` loop for ever. Not built. |
+| Send a generator in a state that cannot be drawn from | A twister of zeros makes generators that reject draws, as `TRandom3` does, loop for ever. Not built. |
 | Call twice, and compare | It doubles a toy of an hour, and a toy with few answers agrees by chance. |
 | **Mark each generator before the call, and look afterwards** | Chosen. It is exact, and needs one call. |
 

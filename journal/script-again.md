@@ -45,4 +45,4 @@ A rule that needs neither source nor samples would be: the packages in the sessi
 So it would refuse every session, or need a list of exceptions: addresses, caches and a time of generation. Leaving out private names cures most of that, and loses pandas' options.
 And it misses four settings of six, since they live in compiled code. Only a copy of the whole process has those, which uploads the heap with its tokens and needs the caller's libraries and processor ([measured before](map-checks.md)).
 
-**What is left of 2062** therefore has no cure that keeps notebooks: a setting that the session made indirectly, where no repeated sample shows it. Dask, Ray and Parsl lose all such settings, and check nothing.
+**What is left of 2062** therefore has no cure that keeps notebooks: a setting that the session made indirectly, where no repeated sample shows it. By the reviewer's reading of their manuals, Dask, Ray and Parsl do not carry such settings either.

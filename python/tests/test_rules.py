@@ -98,7 +98,7 @@ print(json.dumps([str(f.exception() or "") or "differs" * (f.result() != fn(1)) 
 @pytest.mark.usefixtures("grid")
 @pytest.mark.parametrize(("start", "cases"), [("", PLAIN), (START_ROOT, OF_ROOT)], ids=["plain", "ROOT"])
 def test_generators_and_files(tmp_path, monkeypatch, start, cases):
-    if start and not find_spec("ROOT"):
+    if start and "ROOT" not in sys.modules and not find_spec("ROOT"):  # which raises once ROOT is imported
         pytest.skip("needs ROOT")
     for name in ("toys", "later"):
         module = "import numpy as np\nRNG = np.random.default_rng(1)\ndraw, idle = lambda: RNG.random(), lambda: 1"
