@@ -62,3 +62,5 @@ A matchmaker started with a token of a new name is added; one with the name of a
 `tess admin node remove NAME` is refused if too few would be left working. A removed matchmaker exits, and comes back only with
 an empty folder and a new token. Servers and pilots learn new addresses by themselves; `client.yaml` needs one that still
 answers, and `tess admin config` prints the current list. An emptied matchmaker learns them from the members that call it.
+
+Release 0.9 has deleted demotion, since [the stores answer for silent members](testimony.md).

@@ -17,3 +17,5 @@ If the stores were down at the restore, they could confirm a banned user's reque
 **Test.** `TestRunningServersBringBackWhatABackupLacks`, `TestOnlyTheLostHistorysOwnDenialsAreRecalled`, `TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans`, `TestARestoredLeaderTakesTheBansOfStoresThatCannotJoinIt`. `TestABanOutlivesTheLossOfEveryDisk` is expected to fail.
 
 **Cost.** Optional fields, and one join by each server after an `unban`. Not measured.
+
+**In release 0.9** [a rule](../log-rule.md) has replaced what is described here.

@@ -21,3 +21,5 @@ Reads still wait in three cases, in which nothing that runs has the answer:
 **Test.** `TestOutputsAreReadAfterABusyLeaderHasDiedWithTheSecondStore`, `TestANewLeaderAnswersReadsWithOneStoreUp` and `TestALeaderThatHasLoggedAPauseTellsNoMoreUntilItHasTakenThatBack`. `TestSeedsWithPauses` checks in the simulation that such a read has all that was told, and that every restore has all that it showed. Its seed 870 showed that a leader must go by what it has proposed, and not only by what it has seen applied. `TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies` has its first form again. `TestASoleMatchmakerAnswersReadsAfterARestartWithOneStoreUp` is expected to fail.
 
 **Cost.** A new logged command, once every matchmaker is upgraded. The end of such an outage takes one more round of the log. The new leader holds a second state meanwhile, on its disk and in memory. Not measured.
+
+**In release 0.9** [a rule](../log-rule.md) has replaced what is described here.

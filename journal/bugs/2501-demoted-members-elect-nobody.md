@@ -9,3 +9,5 @@
 So only one of the two cases can do without an operator. A restart while a site is lost is routine, and the loss of four members of five is not.
 
 **Test.** `TestTheDemotedCannotGoOnWithOneOtherByThemselves` plays this both ways. The test before it is expected to fail.
+
+**In release 0.9** [a rule](../testimony.md) has replaced what is described here.

@@ -15,3 +15,5 @@ If none of those servers answers, nothing that can be heard would know of new st
 **Test.** `TestARestoreWaitsForStoresThatOnlyOtherServersKnow` and `TestARestoreWithNoWitnessOfNewerStores`, and `TestARestoreDoesNotVouchOnTheWordOfStoresAlone`. `TestARestoreDoubtsAWitnessThatWasCutOffToo` is expected to fail.
 
 **Cost.** A restore waits up to 3 s for servers that are silent. Every server answers `/v1/stores`. A restore that hears only the stores, or only other servers of release 0.7, skips numbers, and runs unfinished jobs again.
+
+**In release 0.9** [a rule](../log-rule.md) has replaced what is described here.

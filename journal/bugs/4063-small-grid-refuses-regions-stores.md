@@ -13,3 +13,5 @@ Three other ways were rejected. Counting any two stores until a region has falle
 **Cost.** A new logged command, once every matchmaker is upgraded.
 
 **Test.** `TestASmallGroupGoesOnWithARegionAfterLosingTheCentreStoreByStore`. `TestSeedsWithZones` passed seeds 1 to 8,000, with over 3,000 old matchmakers' disks. `TestASmallGroupWorksOnARegionsStores` is expected to fail.
+
+**In release 0.9** [a rule](../log-rule.md) has replaced what is described here.

@@ -11,3 +11,5 @@
 **Test.** `TestASoleMatchmakersRightDiskServesAfterAnOldOneHasConfirmedNothing` is expected to fail.
 
 **Cost.** None.
+
+**In release 0.9** [a rule](../log-rule.md) has replaced what is described here.

@@ -11,6 +11,7 @@
 //
 // Every confirmed entry is on two stores, and earlier confirmed entries name both. So whoever starts from any backup, asks
 // the stores that it names, and then asks those that their logs name, has heard of every confirmed entry, even if one store is lost.
+// A store that has lost its disk makes up for that when it reports again: it gets the directory, which a restore reads too.
 //
 // # A store, as the leader sees it
 //

@@ -122,6 +122,9 @@ func (v *survey) furthest(ctx context.Context, backup *State, replay Replay) (r 
 			"Start them on their own disks if those exist. Otherwise give --without %s, which may forget confirmed work",
 			strings.Join(empty, ", "), strings.Join(slices.Concat(v.Without, empty), ","))
 	}
+	if len(furthest(v.heard)) == 0 && v.lost() < 2 && r.Ledger.GetRequired() && !v.BackupOnly {
+		return nil, errors.New("no store that answers has the log that followed this backup. Give --store ADDRESS if others have joined since, or --backup-only if the log is lost")
+	}
 	r.Whole = missing <= 1 && len(v.stores()) > 1 && len(furthest(v.heard)) > 0 && r.Poison == nil && r.Ledger.GetRequired()
 	return r, nil
 }

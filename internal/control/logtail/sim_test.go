@@ -24,6 +24,7 @@ func (w *world) mayLoseDisk() bool {
 // join adds two stores, often while all the others are down.
 func (w *world) join() {
 	w.seen["a store joins"]++
+	w.grown = true
 	if w.rand.IntN(2) == 0 {
 		for _, s := range w.stores {
 			s.down = true
@@ -60,6 +61,7 @@ func (w *world) fault() {
 		}
 	case n < 11 && w.mayLoseDisk():
 		w.seen["a store's disk is old or empty"]++
+		s.harmed, s.knows = true, 0
 		w.reboot(s, cutPower(pick(w.rand, append(s.images, vfs.NewCrashableMem()))))
 	case n < 13 && g != nil:
 		w.backUp(g)
@@ -75,6 +77,7 @@ func (w *world) fault() {
 		w.groups = append(w.groups, &early)
 	case n < 17 && w.rand.IntN(3) == 0 && w.mayLoseDisk():
 		w.seen["a store is done without"]++
+		s.harmed = true
 		w.groups = []*group{w.restore(s)}
 	case n < 18: // a drill, or an operator who has not stopped all the old matchmakers
 		w.made = append(w.made, w.restore(nil))
@@ -119,7 +122,7 @@ func (w *world) run() {
 	for _, s := range w.stores {
 		s.down = false
 	}
-	last := w.restore(nil)
+	last := w.restoreGiven(len(w.stores), nil)
 	w.groups = []*group{last}
 	for range 100_000 {
 		if w.work(); w.real == last {
@@ -137,12 +140,12 @@ func TestSeeds(t *testing.T) {
 		last = first
 	}
 	seen := map[string]int{}
-	seeds := []uint64{7321} // it has found a bug that the first few hundred do not
+	seeds := []uint64{7321, 70386, 70551, 70944, 71129} // these have found what the first few hundred do not
 	for seed := first; seed <= last; seed++ {
 		seeds = append(seeds, seed)
 	}
 	if first == last {
-		seeds = seeds[1:]
+		seeds = []uint64{first}
 	}
 	for _, seed := range seeds {
 		func() {

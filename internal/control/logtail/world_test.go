@@ -87,6 +87,9 @@ type simStore struct {
 	disk   *tail.Disk
 	images []*vfs.MemFS
 	down   bool
+	// A store that has lost data is sent the directory when it reports again. No other is, so that only the log can name new stores.
+	harmed bool
+	knows  int
 }
 
 // A saved is a backup.
@@ -109,6 +112,7 @@ type world struct {
 	told []uint64
 	// exposed says that the promise does not cover another lost disk: the last one has not been made up for.
 	exposed bool
+	grown   bool           // stores have joined
 	named   map[uint64]int // by an entry's id: the directory has the first so many stores from there on
 	seen    map[string]int
 }
@@ -259,7 +263,8 @@ func (w *world) tell(l *leader) {
 	}
 	// The margin is back when two stores have all that this leader may tell, and it counts on no disk that has gone.
 	stale := o.count(func(s *store) bool { return s.trouble == nil && l.sessions[s.node.Name].broken != nil })
-	if o.count(func(s *store) bool { return s.held >= o.held }) >= 2 && stale == 0 && l.group == w.real && l.self.Term == l.group.term && len(ids) == len(w.told) {
+	uninformed := w.grown && slices.ContainsFunc(w.stores, func(s *simStore) bool { return s.harmed })
+	if o.count(func(s *store) bool { return s.held >= o.held }) >= 2 && !uninformed && stale == 0 && l.group == w.real && l.self.Term == l.group.term && len(ids) == len(w.told) {
 		w.exposed = false
 	}
 }
@@ -295,6 +300,9 @@ func (w *world) feed(l *leader, store *simStore) {
 		} else {
 			s.claimed, s.after = true, o.resume(s.standing, l.holds)
 			o.claimed(name, s.after != nil)
+			if store.harmed && l.group == w.real && l.self.Term == l.group.term {
+				store.harmed, store.knows = false, len(o.stores)
+			}
 		}
 		s.acks = s.acks[1:]
 	case s.broken != nil:
@@ -376,15 +384,19 @@ func (w *world) backUp(g *group) {
 }
 
 // restore makes a group from a backup and every store but one that may be named. It must have all that was told.
-func (w *world) restore(without *simStore) *group {
+func (w *world) restore(without *simStore) *group { return w.restoreGiven(0, without) }
+
+// restoreGiven is for an operator who gives the addresses of the first so many stores.
+func (w *world) restoreGiven(named int, without *simStore) *group {
 	heard, disks := map[string]*api.TailStanding{}, map[string]*tail.Disk{}
 	backup := pick(w.rand, w.backups)
 	from := backup
-	for known := 0; known < len(w.directory(from.ids)); { // only the backup and the logs name stores
-		known = len(w.directory(from.ids))
+	for known := 0; known < max(named, len(w.directory(from.ids))); {
+		known = max(named, len(w.directory(from.ids)))
 		for _, s := range w.stores[:known] {
 			if s != without {
 				heard[s.node.Name], disks[s.node.Name] = s.disk.Standing(), s.disk
+				named = max(named, s.knows)
 			}
 		}
 		if names := furthest(heard); len(names) > 0 && !backup.outruns(heard) {
