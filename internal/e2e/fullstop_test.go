@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -70,14 +69,11 @@ func TestOldDisksWaitForWhatTheStoresHaveAndOutvoteWhatTheyLack(t *testing.T) {
 	startNodes(t, g, stores...)
 	g.Run("submit", "--", "true")
 	startNodes(t, g, members[0])
-	g.Eventually("it sets its state aside", func() bool {
-		return len(must(filepath.Glob(filepath.Join(g.Process(members[0]).Dir, "replica.damaged-*")))) > 0
+	g.Eventually("it copies their state", func() bool {
+		return strings.Contains(string(must(os.ReadFile(g.LogPath(members[0])))), "that nobody was told of")
 	})
 	awaitHealthy(g)
 	checkPrecious(t, g, task)
-	if log := must(os.ReadFile(g.LogPath(members[0]))); !strings.Contains(string(log), "that nobody was told of") {
-		t.Errorf("it does not say why:\n%s", log)
-	}
 }
 
 func TestServersAndPilotsFindAMatchmakerThatWasRestoredAtANewAddress(t *testing.T) {

@@ -288,7 +288,6 @@ func (s *Service) Lead(ctx context.Context) {
 	type route struct{ name, address string }
 	stops := map[route]context.CancelFunc{}
 	var listed *api.Directory
-	var confirmed bool
 	for ticker := time.NewTicker(review); ; {
 		var next *Command
 		d, mayEnrol := s.Registry.State().GetDirectory(), s.MayEnrol()
@@ -309,10 +308,6 @@ func (s *Service) Lead(ctx context.Context) {
 				next = o.enrol()
 			}
 		})
-		if !confirmed && s.Mark() != nil {
-			confirmed = true
-			s.Log.Confirm(mark.Term)
-		}
 		if d != listed {
 			listed = d
 			for to, stop := range stops {

@@ -25,9 +25,6 @@ const damageMark = "DAMAGED"
 // unreadableMark is damageMark for a read that failed. The bytes may be whole, and readable again soon.
 const unreadableMark = "UNREADABLE"
 
-// divergedMark is damageMark for core.ErrDiverged.
-const divergedMark = "DIVERGED"
-
 // asideMark follows the folder's name in that of a damaged one.
 const asideMark = ".damaged-"
 
@@ -41,7 +38,7 @@ var (
 // Curable reports whether err, from Start or Err, is a failure that a new process may get past:
 // when the disk works again if that is at fault, and otherwise at once.
 func Curable(err error) bool {
-	return errors.Is(err, errFatal) || errors.Is(err, errPanic) || errors.Is(err, core.ErrOutdated) || errors.Is(err, core.ErrDiverged) ||
+	return errors.Is(err, errFatal) || errors.Is(err, errPanic) || errors.Is(err, core.ErrOutdated) ||
 		pebble.IsCorruptionError(err) || pebbleio.Passing(err)
 }
 
@@ -57,8 +54,6 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 	switch {
 	case marked(damageMark):
 		damage = errors.New("damage was found while it last ran")
-	case marked(divergedMark):
-		damage = core.ErrDiverged
 	case marked(unreadableMark) && spared(cfg):
 		damage = errors.New("a read failed while it last ran")
 	default:
@@ -161,8 +156,6 @@ func (r *Replica) damaged(damage error) {
 	name := damageMark
 	if errors.Is(damage, syscall.EIO) {
 		name = unreadableMark
-	} else if errors.Is(damage, core.ErrDiverged) {
-		name = divergedMark
 	}
 	mark, err := r.fs.Create(r.fs.PathJoin(r.cfg.Dir, name), vfs.WriteCategoryUnspecified)
 	if err == nil {

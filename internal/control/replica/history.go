@@ -67,10 +67,7 @@ func (r *Replica) Outdate(sign string) { r.do(func() { r.core.Outdate(sign) }) }
 
 // end stops the member for the core's reason. The caller holds mu.
 func (r *Replica) end(reason error) {
-	if errors.Is(reason, core.ErrDiverged) {
-		r.useDisk(func() error { r.damaged(reason); return nil })
-		return
-	} else if !errors.Is(reason, core.ErrOutdated) {
+	if !errors.Is(reason, core.ErrOutdated) {
 		r.stop(reason)
 		return
 	}

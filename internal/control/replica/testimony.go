@@ -29,6 +29,3 @@ func (r *Replica) Consult(ctx context.Context, ask func(context.Context) (*Testi
 		}
 	}
 }
-
-// Confirm reports that the stores have taken the log of this member's term as leader.
-func (r *Replica) Confirm(term uint64) { r.do(func() { r.core.Confirm(term) }) }

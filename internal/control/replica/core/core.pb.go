@@ -685,7 +685,7 @@ func (x *Envelope) GetReport() *Report {
 	return nil
 }
 
-func (x *Envelope) GetDiverged() *Position {
+func (x *Envelope) GetDiverged() *Diverged {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_Diverged); ok {
 			return x.Diverged
@@ -711,7 +711,7 @@ type Envelope_Report struct {
 }
 
 type Envelope_Diverged struct {
-	Diverged *Position `protobuf:"bytes,21,opt,name=diverged,proto3,oneof"` // the receiver's settled, which the leader lacks
+	Diverged *Diverged `protobuf:"bytes,21,opt,name=diverged,proto3,oneof"`
 }
 
 func (*Envelope_Raft) isEnvelope_Body() {}
@@ -721,6 +721,59 @@ func (*Envelope_Probe) isEnvelope_Body() {}
 func (*Envelope_Report) isEnvelope_Body() {}
 
 func (*Envelope_Diverged) isEnvelope_Body() {}
+
+// Diverged tells a member that the leader of a term lacks what it has committed.
+type Diverged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settled       *Position              `protobuf:"bytes,1,opt,name=settled,proto3" json:"settled,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Diverged) Reset() {
+	*x = Diverged{}
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Diverged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Diverged) ProtoMessage() {}
+
+func (x *Diverged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
+func (*Diverged) Descriptor() ([]byte, []int) {
+	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Diverged) GetSettled() *Position {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *Diverged) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
 
 // Probe asks for a Report.
 type Probe struct {
@@ -736,7 +789,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_control_replica_core_core_proto_msgTypes[8]
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +801,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_replica_core_core_proto_msgTypes[8]
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +814,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetRound() uint64 {
@@ -818,7 +871,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_control_replica_core_core_proto_msgTypes[9]
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +883,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_replica_core_core_proto_msgTypes[9]
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +896,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -934,7 +987,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_internal_control_replica_core_core_proto_msgTypes[10]
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +999,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_replica_core_core_proto_msgTypes[10]
+	mi := &file_internal_control_replica_core_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1012,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_replica_core_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Testimony) GetTerm() uint64 {
@@ -1038,8 +1091,11 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06report\x127\n" +
-	"\bdiverged\x18\x15 \x01(\v2\x19.tess.replica.v1.PositionH\x00R\bdivergedB\x06\n" +
-	"\x04bodyJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\x9e\x01\n" +
+	"\bdiverged\x18\x15 \x01(\v2\x19.tess.replica.v1.DivergedH\x00R\bdivergedB\x06\n" +
+	"\x04bodyJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"S\n" +
+	"\bDiverged\x123\n" +
+	"\asettled\x18\x01 \x01(\v2\x19.tess.replica.v1.PositionR\asettled\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9e\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04join\x18\x02 \x01(\x04R\x04join\x12;\n" +
@@ -1083,7 +1139,7 @@ func file_internal_control_replica_core_core_proto_rawDescGZIP() []byte {
 	return file_internal_control_replica_core_core_proto_rawDescData
 }
 
-var file_internal_control_replica_core_core_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_control_replica_core_core_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_control_replica_core_core_proto_goTypes = []any{
 	(*Batch)(nil),      // 0: tess.replica.v1.Batch
 	(*Command)(nil),    // 1: tess.replica.v1.Command
@@ -1093,10 +1149,11 @@ var file_internal_control_replica_core_core_proto_goTypes = []any{
 	(*Applied)(nil),    // 5: tess.replica.v1.Applied
 	(*Ballot)(nil),     // 6: tess.replica.v1.Ballot
 	(*Envelope)(nil),   // 7: tess.replica.v1.Envelope
-	(*Probe)(nil),      // 8: tess.replica.v1.Probe
-	(*Report)(nil),     // 9: tess.replica.v1.Report
-	(*Testimony)(nil),  // 10: tess.replica.v1.Testimony
-	nil,                // 11: tess.replica.v1.Report.ClaimsEntry
+	(*Diverged)(nil),   // 8: tess.replica.v1.Diverged
+	(*Probe)(nil),      // 9: tess.replica.v1.Probe
+	(*Report)(nil),     // 10: tess.replica.v1.Report
+	(*Testimony)(nil),  // 11: tess.replica.v1.Testimony
+	nil,                // 12: tess.replica.v1.Report.ClaimsEntry
 }
 var file_internal_control_replica_core_core_proto_depIdxs = []int32{
 	1,  // 0: tess.replica.v1.Batch.commands:type_name -> tess.replica.v1.Command
@@ -1105,20 +1162,21 @@ var file_internal_control_replica_core_core_proto_depIdxs = []int32{
 	2,  // 3: tess.replica.v1.Applied.position:type_name -> tess.replica.v1.Position
 	4,  // 4: tess.replica.v1.Applied.membership:type_name -> tess.replica.v1.Membership
 	2,  // 5: tess.replica.v1.Envelope.settled:type_name -> tess.replica.v1.Position
-	8,  // 6: tess.replica.v1.Envelope.probe:type_name -> tess.replica.v1.Probe
-	9,  // 7: tess.replica.v1.Envelope.report:type_name -> tess.replica.v1.Report
-	2,  // 8: tess.replica.v1.Envelope.diverged:type_name -> tess.replica.v1.Position
-	4,  // 9: tess.replica.v1.Probe.membership:type_name -> tess.replica.v1.Membership
-	2,  // 10: tess.replica.v1.Report.last:type_name -> tess.replica.v1.Position
-	4,  // 11: tess.replica.v1.Report.membership:type_name -> tess.replica.v1.Membership
-	11, // 12: tess.replica.v1.Report.claims:type_name -> tess.replica.v1.Report.ClaimsEntry
-	10, // 13: tess.replica.v1.Report.testimony:type_name -> tess.replica.v1.Testimony
-	2,  // 14: tess.replica.v1.Testimony.committed:type_name -> tess.replica.v1.Position
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 6: tess.replica.v1.Envelope.probe:type_name -> tess.replica.v1.Probe
+	10, // 7: tess.replica.v1.Envelope.report:type_name -> tess.replica.v1.Report
+	8,  // 8: tess.replica.v1.Envelope.diverged:type_name -> tess.replica.v1.Diverged
+	2,  // 9: tess.replica.v1.Diverged.settled:type_name -> tess.replica.v1.Position
+	4,  // 10: tess.replica.v1.Probe.membership:type_name -> tess.replica.v1.Membership
+	2,  // 11: tess.replica.v1.Report.last:type_name -> tess.replica.v1.Position
+	4,  // 12: tess.replica.v1.Report.membership:type_name -> tess.replica.v1.Membership
+	12, // 13: tess.replica.v1.Report.claims:type_name -> tess.replica.v1.Report.ClaimsEntry
+	11, // 14: tess.replica.v1.Report.testimony:type_name -> tess.replica.v1.Testimony
+	2,  // 15: tess.replica.v1.Testimony.committed:type_name -> tess.replica.v1.Position
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_replica_core_core_proto_init() }
@@ -1138,7 +1196,7 @@ func file_internal_control_replica_core_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_replica_core_core_proto_rawDesc), len(file_internal_control_replica_core_core_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

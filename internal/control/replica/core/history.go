@@ -82,13 +82,18 @@ func (c *Core) noteNewer() {
 	switch {
 	case c.outdated:
 		c.cfg.Logger.Warn("this disk is older than the grid's history; discarding it")
-		c.outdated, c.applied, c.ballot = false, nil, &Ballot{}
-		c.log.Reset(nil)
-		c.work.last, c.work.lastChange = c.log.last(), 0
-		c.noteSettled()
+		c.outdated, c.ballot = false, &Ballot{}
+		c.discard()
 	case c.alone() || c.indispensable():
 		c.Outdate("the other matchmakers have changed since")
 	}
+}
+
+// discard forgets the state and the log, so that only a snapshot can follow.
+func (c *Core) discard() {
+	c.applied, c.settled = nil, nil
+	c.log.Reset(nil)
+	c.work.last, c.work.lastChange, c.work.compact = c.log.last(), 0, nil
 }
 
 // probeStrangers looks for other histories at the addresses that are known, and are no member's.

@@ -31,8 +31,6 @@ type leadership struct {
 	term   uint64
 	first  uint64 // the index of its first entry
 	serial uint64
-	// confirmed says that the stores have taken its log.
-	confirmed bool
 
 	queued  []Proposal // not yet in the log
 	logged  []logged   // in log order

@@ -42,7 +42,7 @@ func (c *Core) Receive(env *Envelope) {
 		return
 	}
 	delete(c.recovery.atWork, env.Address)
-	if c.shunsDiverged(env) {
+	if c.noteDiverged(env) && env.GetRaft() != nil {
 		return
 	}
 	if c.learn(env.GetProbe().GetMembership()); c.err != nil {

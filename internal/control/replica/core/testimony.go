@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -25,11 +24,7 @@ import (
 //   - The first leader of an era claims the stores before it tells anything (see package logtail). If an earlier leader has
 //     got one more entry to them meanwhile, they refuse it. No promise therefore rests on the clock that numbers the eras.
 //   - Each message says how far its sender's log is committed. A leader that lacks such an entry of an earlier era counts
-//     nothing from that member. Once the stores have taken its own log, it has that member copy the state anew.
-
-// ErrDiverged is why a member stops when it has committed entries that the others have gone on without.
-// The driver sets its state aside, and starts it again as if its disk were empty.
-var ErrDiverged = errors.New("the other matchmakers have gone on without entries that this one holds, and that nobody was told of")
+//     nothing from that member, and has it copy the state anew. It keeps its id, since the leader may need it for a quorum.
 
 const (
 	eraBits = 20
@@ -121,31 +116,28 @@ func (c *Core) noteSettled() {
 	}
 }
 
-// Confirm reports that the stores have taken the log of this member's term as leader.
-func (c *Core) Confirm(term uint64) {
-	if c.leader != nil && c.leader.term == term {
-		c.leader.confirmed = true
-	}
-}
-
-// shunsDiverged reports whether this member leads, and must ignore a message since it lacks what the sender has committed.
+// noteDiverged reports whether this member leads, and lacks what a message's sender has committed.
 // A sender whose entry has been compacted here gets a snapshot anyway.
-func (c *Core) shunsDiverged(env *Envelope) bool {
+func (c *Core) noteDiverged(env *Envelope) bool {
 	at := env.Settled
 	if c.role != raft.StateLeader || Era(at.GetTerm()) >= Era(c.ballot.Term) || at.GetIndex() < c.log.baseIndex || c.log.Holds(at) {
 		return false
 	}
-	if c.leader != nil && c.leader.confirmed {
-		c.send(Outgoing{Address: env.Address}, &Envelope_Diverged{at})
-	}
+	c.send(Outgoing{Address: env.Address}, &Envelope_Diverged{&Diverged{Settled: at, Term: c.ballot.Term}})
 	return true
 }
 
-func (c *Core) receiveDiverged(at *Position) {
-	if proto.Equal(at, c.settled) {
-		c.err = ErrDiverged
-		c.suspend()
+// receiveDiverged makes this member the oldest of disks. What is on its disk stays until the leader's snapshot replaces it.
+// The leader says it again if this member is busy.
+func (c *Core) receiveDiverged(d *Diverged) {
+	w := &c.work
+	if c.drain(); c.recovery.pending || d.Term < c.ballot.Term || !proto.Equal(d.Settled, c.settled) || len(w.writes)+len(w.applies) > 0 {
+		return
 	}
+	c.cfg.Logger.Warn("the other matchmakers have gone on without entries that this one holds, and that nobody was told of; copying their state")
+	c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
+	c.ballot.Commit, c.recovery.floor = 0, fresher(&Position{Term: d.Term}, c.recovery.floor)
+	c.discard()
 }
 
 // forsaken reports whether a membership that this member has not applied is of an era that it has left.

@@ -52,6 +52,7 @@ type life struct {
 	pausedUntil time.Duration
 	busyUntil   time.Duration // it ticks and sends, and what arrives waits
 	staged      bool
+	hadState    bool // its disk had one at the start
 	stagedApart bool // what is staged is of a history apart
 	startedFew  bool // its disk had a state, with one or two voters
 	lastNow     int64
@@ -98,6 +99,7 @@ func (m *member) start() {
 	saved, err := l.disk.Load()
 	must(err)
 	voters := slices.DeleteFunc(slices.Clone(saved.Applied.GetMembership().GetMembers()), func(x *core.Member) bool { return !x.Voter })
+	l.hadState = saved.Applied != nil
 	l.startedFew = saved.Applied != nil && len(voters) <= 2
 	l.core = core.New(core.Config{
 		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog,
@@ -184,10 +186,6 @@ func (l *life) end(err error) {
 		l.tally["outdated"]++
 		must(l.disk.MarkOutdated())
 		l.after(time.Second, l.start)
-	case errors.Is(err, core.ErrDiverged) && l.tally["old disks"]+l.tally["empty disks"] > 0:
-		l.tally["diverged"]++
-		l.replaceDisk(vfs.NewCrashableMem())
-		l.after(time.Second, l.start)
 	case errors.Is(err, core.ErrMoved) && l.twice:
 		l.tally["fenced"]++
 	default:
@@ -212,6 +210,10 @@ func (l *life) write(w *core.Write) {
 		must(l.disk.Write(w))
 		if w.Install != nil {
 			l.apart = l.stagedApart
+			if l.stores != nil && l.hadState && l.core.Status().Applied == 0 {
+				l.tally["diverged"]++
+				l.lastNow = 0
+			}
 		}
 		l.later(l.upTo(time.Millisecond), func() {
 			l.core.Wrote()

@@ -78,7 +78,6 @@ func (l *life) feed() {
 		}
 		s.leader, s.confirmed = sent.term, sent
 		l.later(l.upTo(tick), func() {
-			l.core.Confirm(sent.term)
 			l.waiting = slices.DeleteFunc(l.waiting, func(a answer) bool {
 				kept := a.after.term == sent.term && a.after.index <= sent.index
 				if kept {

@@ -263,3 +263,10 @@ func testSeedsOf(t *testing.T, seeds uint64, run func(uint64) (*world, string)) 
 func TestSeedsWithFullStops(t *testing.T) { testSeedsOf(t, 16, simulateFullStops) }
 func TestSeedsWithLostSites(t *testing.T) { testSeedsOf(t, 24, simulateLostSites) }
 func TestSeedsWithStores(t *testing.T)    { testSeedsOf(t, 16, simulateWithStores) }
+
+// Two members that have diverged are needed for a quorum, since a third has lost its disk.
+func TestSeedInWhichTheDivergedAreNeeded(t *testing.T) {
+	if _, problem := simulateLostSites(70115); problem != "" {
+		t.Error(problem)
+	}
+}
