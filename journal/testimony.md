@@ -22,7 +22,8 @@ The argument is right, and the conclusion was wrong. Such an entry was never con
 - **The stores must have only committed entries.** Otherwise a power cut under load leaves them one that only the dead leader had, and sound disks look old.
 - **An empty disk cannot ask the stores,** since it lacks the authority's key. Demotion had covered that case. So the others ask for it, and a testimony counts only for the lives that had asked before the stores were.
 - **Eras go by the clock.** With a plain count, an era that only the silent members remember could outrank the next. A wrong clock can bring that back, but the stores then refuse that leader, so it costs a restore and no answer.
-- **Only a leader whose log the stores have taken may have a member discard its state.** An early disk that leads a history of its own would otherwise say that to the real members.
+- **A member that has diverged must keep its id.** At first it set its folder aside and rejoined as an empty disk, on the word of a leader whose log the stores had taken.
+  Seed 70115 with lost sites ended with a leader that needed two such members for its quorum, and so could confirm nothing. The member now forgets its state in memory, and takes a snapshot. That is also less code.
 
 A returning member could also teach the others a change of membership that they had gone on without, and so remove one of them. They now ignore changes from an era that they have left.
 
@@ -32,7 +33,15 @@ Demotion is deleted, with its hearsay: 200 lines and 13 scripted tests. A demoti
 
 It has a model of the stores, and clients' answers wait for it. A leader that lacks a confirmed entry fails the seed, as does a majority with sound disks that has no leader 15 s after a full stop.
 
-SEEDS
+The fresh seeds 90,001 to 90,600 pass in each of three simulations, after the last change:
+
+| Faults | Old disks | Empty disks | Eras that had a leader | Members that had diverged |
+|---|---|---|---|---|
+| Full stops under load | 2,195 | 0 | 2,937 | 18 |
+| Lost sites | 5,973 | 1,675 | 2,591 | 1 |
+| All the older kinds, and outages of the stores | 5,098 | 1,772 | 994 | 7 |
+
+Before that change, one rule at a time was removed:
 
 | Removed | Of seeds 1001 to 1100 with full stops | A scripted test fails |
 |---|---|---|
