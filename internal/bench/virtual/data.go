@@ -83,7 +83,10 @@ type transfer struct {
 	selections []uint64 // that it was ordered for
 	from       *region  // nil is the origin
 	credit     float64  // bytes that have come toward the next part
-	pass       *pass    // the last that it has waited for
+	// Where archives are limited:
+	origin *origin // that it has asked
+	second bool    // that is in the place of one that stalled
+	wait   *wait
 }
 
 func (w *world) loadData() {
@@ -108,7 +111,7 @@ func (w *world) loadData() {
 			files: w.files, ranks: map[int32]schedule.Rank{}, seen: map[int32]holding{},
 		}
 		for _, n := range r.CacheNodes {
-			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(n.ServeBytesPerS)}
+			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(n.ServeBytesPerS), standings: map[*origin]*standing{}}
 			reg.caches = append(reg.caches, w.caches[n.Name])
 		}
 		w.regions, w.byName[r.Name] = append(w.regions, reg), reg
@@ -232,9 +235,10 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 		}
 		if t.parts == 0 {
 			w.selections.filled(c, t)
-		} else if p := w.awaitPass(t); p != nil && queue == &r.demand {
-			p.misses, t.parts = append(p.misses, miss{r, *t}), 0
-		} else if p != nil {
+		} else if wt := w.awaitPass(r, t); wt != nil && queue == &r.demand {
+			wt.miss = new(*t)
+			t.parts = 0
+		} else if wt != nil {
 			i++
 			continue
 		}
@@ -263,7 +267,7 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 
 // send moves as much of a transfer as the budget and its source allow.
 func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done bool) {
-	f, held, lender, origin := &w.files[t.file], &holding{}, w.lender(t), w.source(t.file)
+	f, held, lender, origin := &w.files[t.file], &holding{}, w.lender(t), w.sender(r, t)
 	if c := r.copyOf(t.file); c != nil {
 		held = &c.held
 	}
@@ -277,8 +281,10 @@ func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done
 		return 0, false
 	}
 	sent = max(0, min(budget, *egress, w.blocks.lacking(f, held, t.portion)-t.credit))
-	if lender == nil {
-		sent = w.ranges(origin.reader, t.file, sent)
+	if lender == nil && w.limited {
+		if sent = w.ranges(origin.reader, t.file, sent); sent > 0 {
+			r.owner(uint64(t.file)).standingOf(origin).heard = w.now
+		}
 	}
 	*egress, t.credit = *egress-sent, t.credit+sent
 	if lender == nil {

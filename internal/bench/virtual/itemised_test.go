@@ -96,6 +96,18 @@ func TestTheModelChargesForWhatRealProcessesPay(t *testing.T) {
 	}
 }
 
+func TestAPassThatOutlastsACachesPatienceIsBegunAtTheMirrorToo(t *testing.T) {
+	t.Parallel()
+	for passS, want := range map[float64]int{8: 10, 10: 20} {
+		s, most := ample(), 0
+		s.Origins[0].FileBytesPerS, s.Origins[1].FileBytesPerS, s.Origins[1].Mirrors, s.Jobs = 1e7/passS, 1e7/passS, []string{"o"}, s.Jobs[:10]
+		play(t, s, Options{Policy: schedule.Blind, oracle: func(w *world) { most = max(most, len(w.origins["o"].passOf)+len(w.origins["m"].passOf)) }})
+		if most != want {
+			t.Errorf("ten files with passes of %.0f s had %d under way", passS, most)
+		}
+	}
+}
+
 func TestStepsOutputsShareALinkWithDeliveries(t *testing.T) {
 	t.Parallel()
 	for version, wantS := range map[int]float64{2: 1, 3: 10} {

@@ -32,14 +32,9 @@ type reader struct {
 }
 
 type pass struct {
-	flow   *flow
-	over   bool
-	misses []miss // which wait off their links
-}
-
-type miss struct {
-	region *region
-	transfer
+	flow  *flow
+	over  bool
+	waits []*wait
 }
 
 type spooled struct {
@@ -57,22 +52,15 @@ func newReader(o scenario.Origin, spool int64) *reader {
 	}
 }
 
-// awaitPass returns the pass that a transfer must wait for, which it starts if need be, or nil.
-func (w *world) awaitPass(t *transfer) *pass {
-	if !w.limited {
-		return nil
-	} else if t.pass != nil && !t.pass.over {
-		return t.pass
-	}
-	o, id := w.source(t.file), t.file
-	if o == nil || o.reader == nil || o.hashed[id] || w.TreesByDay && w.hashedByDay(id) || w.lender(t) != nil {
+// passFor returns the pass that must end before o sends a file, which it starts if need be, or nil.
+func (w *world) passFor(o *origin, id int32) *pass {
+	if o == nil || o.reader == nil || o.hashed[id] || w.TreesByDay && w.hashedByDay(id) {
 		return nil
 	}
 	if o.passOf[id] == nil {
 		w.beginPass(o.reader, id)
 	}
-	t.pass = o.passOf[id]
-	return t.pass
+	return o.passOf[id]
 }
 
 // hashedByDay reports whether a file has been in the catalogue for half a day.
@@ -105,15 +93,11 @@ func (w *world) beginPass(r *reader, id int32) {
 	}
 }
 
-// end puts the misses that waited back at the head of their links, unless their caches have gone.
 func (p *pass) end() {
-	p.over = true
-	for _, m := range slices.Backward(p.misses) {
-		if m.region.copyOf(m.file) != nil {
-			m.region.demand = slices.Insert(m.region.demand, 0, m.transfer)
-		}
+	for _, wt := range slices.Backward(p.waits) {
+		wt.end()
 	}
-	p.misses = nil
+	p.over, p.waits = true, nil
 }
 
 // reserve makes room in the spool, if it can.
