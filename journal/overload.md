@@ -129,7 +129,7 @@ Late word of a call [no longer ends a lease](thin-links.md). The same replay on 
 | Release 0.8 | 118 | 530 |
 | With vouching | 109 | 281 |
 
-That is no gain in commits, as the bound above foretold. The silences that are left include those of pilots that the replay killed. Over 8 s of it the jobs had 2% of the two cores, and pilots, sandboxes and servers most of the rest.
+That is no gain in commits, as the bound above foretold. The silences that are left include those of pilots that the replay killed. Over 8 s of it the jobs had a tenth of the two cores at most, and pilots, sandboxes and servers most of the rest.
 The replay goes on starting and reclaiming pilots at its own rate, whatever the grid can do, so it cannot show what a grid would do with less to start.
 
 [overload.sh](overload.sh) has a load that the grid does control: jobs of a tenth of a second, and a lease of 2 s, on two cores that other work shared. The aim was to keep 80% of the best rate of commits. Each figure is one run, in commits a second.

@@ -80,6 +80,8 @@ Each is one run, with simulated pilots unless it says otherwise.
 
 The simulated pilots have their own loop, and do not go back to a relay. Only a test with one real pilot shows that.
 
+On a fast link it costs nothing that a busy machine could show. `tessbench control` with 20,000 pilots committed 14,400 and 17,300 jobs a second before, and 16,200 and 21,000 after, in alternate runs.
+
 ## The check
 
 It fails while a job has been bound for a lease, and a pilot that has called since has not listed it. At 1% loss that first gave a false alarm for 358 jobs: they had arrived, and the word of it waited 70 s among the renewals. Such a request now goes ahead of those.
