@@ -61,6 +61,12 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Reusing steps](reuse.md)
 - [A leader with a slow link](slow-leader.md)
 - [A region's stock, and reports that outlive the centre](stock.md)
+- [One rule for the log's copy](log-rule.md)
+- [The stores answer for silent matchmakers](testimony.md)
+- [Catching up with a large state](catching-up.md)
+- [Leases and bindings on a thin link](thin-links.md)
+- [A server can do only what the leader has granted it](granted-rights.md)
+- [Seeds that do not repeat](seeds.md)
 
 ## Caches, origins and stores
 
@@ -97,6 +103,10 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Hashing ahead of need](hashing-ahead.md)
 - [Slow is no worse than dead](slow-parts.md)
 - [Moving copies off nearly full stores](store-relief.md)
+- [A store exists only once it has been made](made-stores.md)
+- [An output commits only when two sites hold it](two-sites.md)
+- [Three copies, and a scrub of a week](three-copies.md)
+- [Custody ends at a verified delivery](custody.md)
 
 ## Pilots and jobs
 
@@ -114,7 +124,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The supervisor connects for its programs](metadata-fence.md)
 - [Mounts are shown whole](mounts.md)
 - [Locks on folders that machines share](shared-folders.md)
-- [A tree that every range copies](copied-trees.md)
+- [A file's other objects, which every range would count](copied-trees.md)
 - [Sparse reads against a local disk](fetching-ahead.md)
 - [The tracer finishes the calls that it cuts short](finished-calls.md)
 - [Learning which columns a task reads](learning-columns.md)
@@ -128,6 +138,11 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [What operators see](monitoring.md)
 - [A million pilots, and large commands](million-pilots.md)
 - [A new leader over half a million jobs](new-leader.md)
+- [What makes two files friends](friends.md)
+- [What `--reuse` does with a job's number](job-number.md)
+- [The logs of resumed and cancelled jobs](kept-logs.md)
+- [Waits that an ignored signal interrupts](ignored-signals.md)
+- [What a job can reach through its pilot's account](account-secrets.md)
 
 ## Commands and clients
 
@@ -142,6 +157,11 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [An answer that sharpens](partial-results.md)
 - [The wheel, futures, law and coffea](python-tools.md)
 - [Metadata, seeds and second inputs](second-inputs.md)
+- [Every value of a map says how it is joined](declared-joins.md)
+- [Randomness comes from a seed that the call is given](randomness.md)
+- [One way in, and one comparison with the session](one-comparison.md)
+- [Sending a function, or running the script again](script-again.md)
+- [No command prints a secret](secrets-in-output.md)
 
 ## Testing and measuring
 
