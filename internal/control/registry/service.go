@@ -16,6 +16,7 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/turn"
 )
 
 // SessionLife is how long a pilot's session lasts. It is renewed well before that, and outlives any likely control outage.
@@ -34,7 +35,7 @@ type Service struct {
 	// MayRemoveOrigin, if set, must agree before an origin is removed.
 	MayRemoveOrigin func(ctx context.Context, nodes []*api.NodeState, name string) error
 
-	changing sync.Mutex // one change to the state at a time
+	changing turn.Lock // one change to the state at a time
 
 	mu        sync.Mutex
 	heard     map[string]report

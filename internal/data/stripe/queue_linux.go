@@ -15,6 +15,12 @@ func queueDelay(conn *dial.Batched) gauge {
 		if conn == nil {
 			return 0, 0
 		}
+		if own, ok := conn.Conn.(interface {
+			RoundTrip() (now, least time.Duration)
+		}); ok { // of another dial.Network
+			now, least := own.RoundTrip()
+			return now, now - least
+		}
 		socket, ok := conn.Conn.(syscall.Conn)
 		if !ok {
 			return 0, 0

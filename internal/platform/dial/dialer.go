@@ -3,6 +3,7 @@
 package dial
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -27,20 +28,24 @@ const (
 
 // A Dialer reaches one grid.
 type Dialer struct {
-	roots  *x509.CertPool
-	clocks []func() time.Time // by any of which a certificate may be valid
-	proxy  func(*http.Request) (*url.URL, error)
-	own    func(*tls.CertificateRequestInfo) (*tls.Certificate, error) // of a server
+	network Network
+	roots   *x509.CertPool
+	clocks  []func() time.Time // by any of which a certificate may be valid
+	proxy   func(*http.Request) (*url.URL, error)
+	own     func(*tls.CertificateRequestInfo) (*tls.Certificate, error) // of a server
 }
 
 // New trusts the authority with the DER certificate ca. All connections go through the HTTP proxy
 // at proxy or, if that is empty, as HTTPS_PROXY and NO_PROXY say.
-func New(ca []byte, proxy string) (*Dialer, error) {
+func New(ca []byte, proxy string) (*Dialer, error) { return On(nil, ca, proxy) }
+
+// On is New for a given network.
+func On(network Network, ca []byte, proxy string) (*Dialer, error) {
 	root, err := x509.ParseCertificate(ca)
 	if err != nil {
 		return nil, fmt.Errorf("read the grid's certificate: %w", err)
 	}
-	d := &Dialer{roots: x509.NewCertPool(), clocks: []func() time.Time{time.Now, steadyClock()}, proxy: http.ProxyFromEnvironment}
+	d := &Dialer{network: cmp.Or[Network](network, new(machine)), roots: x509.NewCertPool(), clocks: []func() time.Time{time.Now, steadyClock()}, proxy: http.ProxyFromEnvironment}
 	d.roots.AddCert(root)
 	if proxy != "" {
 		u, err := url.Parse(proxy)
@@ -60,15 +65,14 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	var direct net.Dialer
 	if proxy == nil {
-		return direct.DialContext(ctx, network, address)
+		return d.network.DialContext(ctx, network, address)
 	}
 	host := proxy.Host
 	if proxy.Port() == "" {
 		host = net.JoinHostPort(host, "80")
 	}
-	conn, err := direct.DialContext(ctx, network, host)
+	conn, err := d.network.DialContext(ctx, network, host)
 	if err != nil {
 		return nil, err
 	}

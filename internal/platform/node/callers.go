@@ -4,10 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"slices"
 	"strings"
 	"sync"
+
+	"example.org/tess/internal/platform/dial"
 )
 
 // An emptied matchmaker knows only the addresses in its token, which may all be gone. The other members still call it.
@@ -56,8 +57,8 @@ func (c *callers) note(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 // listen notes who calls at an address, and refuses them all, until stop is called.
-func (c *callers) listen(ctx context.Context, address string) (stop func(), err error) {
-	l, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+func (c *callers) listen(ctx context.Context, on *dial.Dialer, address string) (stop func(), err error) {
+	l, err := on.Listen(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -121,7 +121,7 @@ func (n *Node) establish(ctx context.Context, o Options) error {
 	if err := n.keepOwnCopies(n.Dir, o.Copies, n.invitation.Ca, identity != nil); err != nil {
 		return err
 	}
-	if n.Dialer, err = dial.New(n.invitation.Ca, o.Proxy); err != nil {
+	if n.Dialer, err = dial.On(o.Network, n.invitation.Ca, o.Proxy); err != nil {
 		return err
 	}
 	if n.Role == api.Role_ROLE_STORE {
@@ -141,7 +141,7 @@ func (n *Node) establish(ctx context.Context, o Options) error {
 // joinFirst waits for the matchmakers.
 func (n *Node) joinFirst(ctx context.Context, listen string) error {
 	if n.Role == api.Role_ROLE_MATCHMAKER {
-		stop, err := n.callers.listen(ctx, listen)
+		stop, err := n.callers.listen(ctx, n.Dialer, listen)
 		if err != nil {
 			return err
 		}

@@ -30,6 +30,7 @@ type Options struct {
 	Listen    string
 	Advertise string // the address that others use; by default Listen, with this host's name for a wildcard
 	Proxy     string
+	Network   dial.Network
 	Capacity  int64 // a cache's size
 	// Copies names the files and folders in Dir that hold what the grid can make again, by the grid's ids.
 	Copies []string
@@ -126,7 +127,7 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	}
 	n.saver.wait(time.Minute) // the role's files must not be in a folder that has no identity
 	// Listening only now means that callers are refused at once while this node waits to join, and try another.
-	if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", o.Listen); err != nil {
+	if n.Listener, err = n.Dialer.Listen(ctx, o.Listen); err != nil {
 		return nil, err
 	}
 	grant := n.current.Load().identity.Grant

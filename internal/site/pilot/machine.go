@@ -27,7 +27,7 @@ func (p *Pilot) inspect() error {
 	var err error
 	boxes := sandbox.Config{
 		Dir: p.folder.cells(), Mounts: cfg.Mounts, Hide: cfg.Hide, Elsewhere: cfg.Elsewhere, MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
-		NoTracing: cfg.NoTracing, NoFuse: cfg.NoFuse,
+		NoTracing: cfg.NoTracing, NoFuse: cfg.NoFuse, StandIn: cfg.StandIn,
 	}
 	if boxes.Barred, err = cfg.barred(); err != nil {
 		return err

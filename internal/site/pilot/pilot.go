@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/fence"
@@ -34,6 +35,7 @@ import (
 type Config struct {
 	Invitation *api.Invitation
 	Proxy      string
+	Network    dial.Network
 	// Dir is where the pilot works. It makes a folder of its own there, and removes that when it leaves.
 	Dir  string
 	Name string
@@ -63,6 +65,8 @@ type Config struct {
 	NoTracing bool
 	// NoFuse behaves as if it had no FUSE.
 	NoFuse bool
+	// StandIn is as in sandbox.Config.
+	StandIn func(*sandbox.Sandbox) sandbox.Runner
 	// Barred is what jobs must not connect to, besides the clouds' metadata services. Unbarred lets them reach those.
 	Barred   fence.Barred
 	Unbarred bool

@@ -47,7 +47,7 @@ var errMoved = errors.New("its site has moved to another region")
 // newUplink returns an uplink that has yet to renew.
 func newUplink(cfg Config) (*uplink, error) {
 	inv := cfg.Invitation
-	dialer, err := dial.New(inv.GetCa(), cfg.Proxy)
+	dialer, err := dial.On(cfg.Network, inv.GetCa(), cfg.Proxy)
 	if err != nil {
 		return nil, err
 	}

@@ -47,6 +47,8 @@ type Config struct {
 	NoFuse bool
 	// Barred is what isolated programs cannot connect to.
 	Barred fence.Barred
+	// StandIn, if set, makes what each sandbox has in place of processes. It is for internal/simgrid.
+	StandIn func(*Sandbox) Runner
 }
 
 // Host hands out sandboxes. It is safe for concurrent use.
@@ -64,7 +66,8 @@ type Host struct {
 	fuse      error
 	layout    *os.File // see meetOthers
 	cgroups   string   // the parent of the sandboxes' control groups, if they have any
-	watching  error    // why they have none
+	standIn   func(*Sandbox) Runner
+	watching  error // why they have none
 
 	mu         sync.Mutex
 	idle       []*Sandbox  // oldest first
@@ -91,7 +94,7 @@ func New(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{dir: dir, system: systemMounts(), maxIdle: cfg.MaxIdle, dated: datesEveryWrite(dir)}
+	h := &Host{dir: dir, system: systemMounts(), maxIdle: cfg.MaxIdle, dated: datesEveryWrite(dir), standIn: cfg.StandIn}
 	if h.who, err = currentIdentity(); err != nil {
 		return nil, err
 	}
@@ -106,6 +109,11 @@ func New(cfg Config) (*Host, error) {
 	}
 	if h.secrets, err = newSecrets(cfg, h.who); err != nil {
 		return nil, err
+	}
+	if cfg.StandIn != nil { // so there is nothing to find out about the machine
+		none := errors.New("its programs are not real")
+		h.isolation, h.fuse, h.watching, h.guards.tracing = none, none, none, none
+		return h, nil
 	}
 	if dir, err := claimCgroup(); err == nil {
 		h.cgroups = dir

@@ -9,9 +9,7 @@ import (
 	"time"
 )
 
-// Usage returns the CPU time that the running program's processes have used, and the memory that the
-// largest of them has held at most or that all hold now. It may be called during Run.
-func (c *Sandbox) Usage() (cpu time.Duration, memory int64) {
+func (c supervised) Usage() (cpu time.Duration, memory int64) {
 	const tick = time.Second / 100 // USER_HZ, on every architecture that tess runs on
 	pids := below(c.supervisor.Pid)
 	for _, pid := range pids {
@@ -27,9 +25,7 @@ func (c *Sandbox) Usage() (cpu time.Duration, memory int64) {
 	return cpu, max(memory, measure(pids, 0, 0).memory)
 }
 
-// Writing lists the regular files that the running program's processes have open for writing, as far as
-// the pilot may see them. It may be called during Run.
-func (c *Sandbox) Writing() []fs.FileInfo {
+func (c supervised) Writing() []fs.FileInfo {
 	return openFiles(below(c.supervisor.Pid), func(link string) bool {
 		info, err := os.Lstat(link) // its own mode says how the file was opened
 		return err == nil && info.Mode()&0o200 != 0

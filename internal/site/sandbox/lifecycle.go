@@ -23,6 +23,7 @@ import (
 // the user's is alive in it, so its directories can be handled without races.
 // It is not safe for concurrent use.
 type Sandbox struct {
+	Runner
 	// NotesSystem, if set before Run, has SiteLookups cover the machine's programs and libraries too.
 	NotesSystem bool
 	lookups     atomic.Pointer[lookups]
@@ -215,7 +216,7 @@ func (h *Host) withMounts(mounts map[string]string) (plan []mount, err error) {
 
 func (h *Host) build(t Tenant) (*Sandbox, error) {
 	c := &Sandbox{owner: h, dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, dated: h.dated, killTicks: killTicks, keep: map[string]bool{}}
-	c.chown = c.isolated && h.who.Demote
+	c.Runner, c.chown = supervised{c}, c.isolated && h.who.Demote
 	plan, err := h.hostMounts(t)
 	if err != nil {
 		return nil, hostFault{err}
@@ -248,7 +249,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 		err = c.bound.watch(plan, c.dir)
 	}
 	if err == nil {
-		err = c.startSupervisor(h, plan)
+		err = c.startRunner(h, plan)
 	}
 	if err != nil {
 		c.destroy()

@@ -23,8 +23,7 @@ type Process struct {
 	Piped bool
 }
 
-// Processes lists those of the running program, without its container's runtime. It may be called during Run.
-func (c *Sandbox) Processes() (all []*Process) {
+func (c supervised) Processes() (all []*Process) {
 	first, _ := c.program()
 	byID := map[int]*Process{}
 	for _, pid := range below(c.supervisor.Pid) {

@@ -65,11 +65,7 @@ type Result struct {
 // Temp is the programs' TMPDIR, as they know it.
 func (c *Sandbox) Temp() string { return c.Inside(c.dir + "/tmp") }
 
-// Run runs cmd and returns once it and every process it started are gone.
-// Cancelling ctx kills them. One that outlasts SIGKILL is left behind, with an error.
-// An error means that the sandbox failed, not the program.
-func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
-	c.dirty = true
+func (c supervised) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.contained.Store(cmd.Contained)
 	traced := c.Traces() && !cmd.Untraced
 	c.alarms.noteStart(traced)

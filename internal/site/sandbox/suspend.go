@@ -82,9 +82,7 @@ func (h *hold) stop() {
 	}
 }
 
-// Listens reports whether the running program is ready for the signal: it has a
-// handler, or takes it with sigwait or signalfd. It may be called during Run.
-func (c *Sandbox) Listens(signal syscall.Signal) bool {
+func (c supervised) Listens(signal syscall.Signal) bool {
 	read := func(pid, file string) string {
 		text, _ := os.ReadFile("/proc/" + pid + "/" + file) // a process that has gone does not listen
 		return string(text)
