@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/turn"
 )
 
 const (
@@ -35,7 +35,7 @@ type lister struct {
 	lenient   bool // a path that cannot be served fails no other
 	matching  *frontend.MatchBudget
 
-	mu      sync.Mutex
+	mu      turn.Lock
 	entries int
 	leave   func() // its turn, once it has one
 }

@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/turn"
 )
 
 // Config names the parts that a service works with.
@@ -49,7 +50,7 @@ type Service struct {
 	missedRead  sync.Map // the origins that have been draining at a first read since the last round of HashAhead
 	withdrawing sync.Map // by user: a *rate.Limiter
 
-	rights sync.RWMutex // keeps a share from coming between a look at who owns or reads a name, and the command that rests on it
+	rights turn.Lock // keeps a share from coming between a look at who owns or reads a name, and the command that rests on it
 }
 
 // New returns a service.

@@ -30,6 +30,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/turn"
 	"example.org/tess/internal/results"
 )
 
@@ -58,7 +59,7 @@ type Service struct {
 	news  map[uint64]bool // tasks; nil unless it leads
 	heard chan struct{}
 
-	settingQuotas sync.Mutex
+	settingQuotas turn.Lock
 }
 
 type target struct {

@@ -16,6 +16,7 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/turn"
 )
 
 const (
@@ -35,7 +36,7 @@ type returner struct {
 	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
 	headway    headway
 	working    sync.WaitGroup
-	discarding sync.Mutex
+	discarding turn.Lock
 }
 
 func (r *relay) returnSightings(ctx context.Context) error {

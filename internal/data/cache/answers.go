@@ -3,6 +3,8 @@ package cache
 import (
 	"sync"
 	"time"
+
+	"example.org/tess/internal/platform/turn"
 )
 
 // answers has the questions that were lately put to other servers, so that many who would ask the same share one.
@@ -19,7 +21,7 @@ func (a *answers[K, V]) once(key K, period time.Duration, ask func() (V, error))
 		a.since, a.asked = time.Now(), map[K]func() (V, error){}
 	}
 	if a.asked[key] == nil {
-		a.asked[key] = sync.OnceValues(ask)
+		a.asked[key] = turn.OnceValues(ask)
 	}
 	answer := a.asked[key]
 	a.mu.Unlock()

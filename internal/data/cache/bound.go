@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/turn"
 )
 
 // A cache whose leader is silent knows the pins as of some moment, and keeps them on disk for a restart. Others may still have
@@ -41,7 +42,7 @@ type boundFiles struct {
 	asOf    atomic.Pointer[time.Time] // of the pins in blocks; nil until a leader has given any
 	settles atomic.Int64              // answers from the leader, each of which ends what the relays had retained
 
-	asking sync.Mutex
+	asking turn.Lock
 	word   atomic.Pointer[relaysWord]
 }
 

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"example.org/tess/internal/platform/turn"
 )
 
 // The block protocol is one request,
@@ -110,7 +112,7 @@ type Sender struct {
 	batcher Batcher
 	framed  int // the file's bytes in them
 
-	mu      sync.Mutex // orders heartbeats and frames
+	mu      turn.Lock // orders heartbeats and frames
 	w       http.ResponseWriter
 	beats   *time.Timer // nil once the reply has ended
 	beat    byte

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"path"
 	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/destination"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/turn"
 	"example.org/tess/internal/results"
 )
 
@@ -164,7 +164,7 @@ type reader struct {
 	*recalled
 	ctx context.Context
 
-	mu        sync.Mutex
+	mu        turn.Lock
 	body      io.ReadCloser
 	next, end int64          // of body, in the parcel
 	hasher    *blake3.Hasher // if body began at the start of its file

@@ -16,6 +16,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/turn"
 )
 
 const minBeat = 5 * time.Millisecond
@@ -68,7 +69,7 @@ type Reply struct {
 	// stopWaiting ends the last call of Waiting.
 	stopWaiting func()
 
-	mu       sync.Mutex // orders heartbeats and the rest
+	mu       turn.Lock // orders heartbeats and the rest
 	messages *messages
 	unsent   []byte // messages that go out with the next write
 	err      error  // of a write, after which the connection is of no use

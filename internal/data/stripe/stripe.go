@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/turn"
 )
 
 const (
@@ -46,7 +47,7 @@ var errFrame = errors.New("a lane's frames are malformed")
 
 // A splitter deals a body out in frames.
 type splitter struct {
-	mu     sync.Mutex
+	mu     turn.Lock
 	source io.Reader
 	next   uint64
 	err    error // io.EOF once the last frame has been dealt

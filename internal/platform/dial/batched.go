@@ -2,14 +2,15 @@ package dial
 
 import (
 	"net"
-	"sync"
+
+	"example.org/tess/internal/platform/turn"
 )
 
 // A Batched connection lies under TLS, which would otherwise make a system call, and wake the other end, for each 16 KiB.
 type Batched struct {
 	net.Conn
 
-	mu   sync.Mutex
+	mu   turn.Lock
 	held []byte // nil unless writes are being held
 }
 

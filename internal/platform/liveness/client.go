@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.org/tess/internal/platform/turn"
 )
 
 // HaltingHeader says that an answer's body waits for storage outside the grid, so that a silence in it does not show its server to be dead.
@@ -152,7 +154,7 @@ func (c *call) Close() error {
 
 // requestBody also orders Read and Close, which a transport may call at once.
 type requestBody struct {
-	mu       sync.Mutex
+	mu       turn.Lock
 	body     io.ReadCloser
 	watchdog *Watchdog
 }

@@ -6,12 +6,13 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
-	"sync"
+
+	"example.org/tess/internal/platform/turn"
 )
 
 // inFlight lets Serve wait for its handlers, so that a role can close its files once Serve has returned.
 type inFlight struct {
-	mu sync.RWMutex
+	mu turn.Lock
 }
 
 func (f *inFlight) track(h http.Handler) http.Handler {

@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/outlier"
+	"example.org/tess/internal/platform/turn"
 )
 
 // Disks are judged by their probes, which sync.
@@ -243,7 +244,7 @@ func (d *disk) feed(r io.Reader, write func(*Store, io.Reader) error) error {
 }
 
 type loan struct {
-	mu sync.Mutex
+	mu turn.Lock
 	r  io.Reader // nil once it has ended
 }
 
