@@ -58,7 +58,10 @@ func (c *conn) Read(p []byte) (int, error) {
 		} else if !c.readBy.IsZero() && !c.readBy.After(time.Now()) {
 			return 0, c.failure("read", os.ErrDeadlineExceeded)
 		}
-		n, next, ended := in.take(p)
+		n, next, ended := 0, c.host.thaws, false
+		if !c.host.frozen() {
+			n, next, ended = in.take(p)
+		}
 		if n > 0 {
 			return n, nil
 		} else if ended {
@@ -70,6 +73,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	return 0, nil
 }
 
+// alert is the size of TLS's last word. That never waits either, since Go's HTTP/1.1 client says it under a mutex.
+const alert = 24
+
 func (c *conn) Write(p []byte) (n int, _ error) {
 	c.host.net.mu.Lock()
 	defer c.host.net.mu.Unlock()
@@ -78,7 +84,7 @@ func (c *conn) Write(p []byte) (n int, _ error) {
 	}
 	for c.written = true; c.err == nil; {
 		more := len(p) - n
-		if !c.multiplexed {
+		if !c.multiplexed && len(p) != alert {
 			more = min(more, c.out.room())
 		}
 		if c.out.put(p[n:][:more]); n+more == len(p) {

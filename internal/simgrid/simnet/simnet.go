@@ -90,6 +90,7 @@ type Host struct {
 	name      string
 	ip        netip.Addr
 	dead, off bool
+	thaws     time.Time
 	port      uint16
 	conns     []*conn
 }
@@ -119,6 +120,16 @@ func (h *Host) Kill() { h.end(false) }
 
 // PowerOff silences the host. Its peers learn nothing until it has booted again.
 func (h *Host) PowerOff() { h.end(true) }
+
+// Mute is the first half of PowerOff: nothing more leaves the host. It wakes nothing, so it may be called from outside the bubble.
+func (h *Host) Mute() { h.net.Change(func() { h.off = true }) }
+
+// Freeze has the host read and send nothing for a time, as if its process were stopped. Its kernel still takes connections and bytes.
+func (h *Host) Freeze(length time.Duration) {
+	h.net.Change(func() { h.thaws = time.Now().Add(length) })
+}
+
+func (h *Host) frozen() bool { return !h.dead && time.Now().Before(h.thaws) }
 
 func (h *Host) end(off bool) {
 	h.net.mu.Lock()

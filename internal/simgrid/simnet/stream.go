@@ -63,6 +63,10 @@ func (s *stream) finish() {
 }
 
 func (s *stream) send() {
+	if h := s.from.host; h.frozen() {
+		s.next.setBy(h.net, h.thaws, s.send)
+		return
+	}
 	for now, limited := time.Now(), float64(s.flight) > s.window/2; len(s.acks) > 0 && !s.acks[0].at.After(now); s.acks = s.acks[1:] {
 		size := float64(s.acks[0].size)
 		if s.flight -= s.acks[0].size; !limited {
