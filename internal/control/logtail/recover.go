@@ -31,6 +31,7 @@ type Options struct {
 	BackupOnly bool          // go back to the backup, whatever the stores have
 	Patience   time.Duration // how long to wait for a store
 	Proxy      string
+	Network    dial.Network
 }
 
 // A State is the matchmakers' at some entry.
@@ -156,7 +157,7 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 	if grid.GetDirectory() == nil {
 		return nil, errors.New("the backup describes no grid")
 	}
-	dialer, err := dial.New(grid.CaCertificate, o.Proxy)
+	dialer, err := dial.On(o.Network, grid.CaCertificate, o.Proxy)
 	if err != nil {
 		return nil, err
 	}
