@@ -37,6 +37,8 @@ type Options struct {
 	// MayBeEmpty lets a store start again in an emptied Dir. It is only for a grid that lies in one folder, and that nothing starts at boot.
 	MayBeEmpty bool
 	Log        *slog.Logger
+	// StartAgain, if set, is called in place of the function of that name, for a node that shares its process.
+	StartAgain func() error
 }
 
 // A Node is a server that has joined the grid.
@@ -60,6 +62,7 @@ type Node struct {
 	invitation     *api.Invitation
 	witness        *witness
 	callers        callers
+	startAgain     func() error
 	saver          saver // of the identity
 	capacity       int64
 	found          *api.ServerFolder // of a store, at its start
@@ -85,8 +88,11 @@ type credentials struct {
 // The caller adds its handlers, calls Serve, and finally Close.
 func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	n := &Node{
-		Role: role, Dir: o.Dir, Log: o.Log, capacity: o.Capacity,
+		Role: role, Dir: o.Dir, Log: o.Log, capacity: o.Capacity, startAgain: o.StartAgain,
 		Metrics: prometheus.NewRegistry(), Keys: auth.NewKeyring(nil), Mux: http.NewServeMux(),
+	}
+	if n.startAgain == nil {
+		n.startAgain = StartAgain
 	}
 	if n.Log == nil {
 		n.Log = logs.New(os.Stderr)

@@ -28,7 +28,7 @@ func (n *Node) Restart(ctx context.Context, why error) error {
 		return why
 	case <-time.After(restartPause):
 	}
-	return fmt.Errorf("%w; repair the disk and start it again, which it could not do itself: %w", why, StartAgain())
+	return fmt.Errorf("%w; repair the disk and start it again, which it could not do itself: %w", why, n.startAgain())
 }
 
 // StartAgain is the last step of Restart. It returns only if the program cannot be run.
