@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/localgrid/promisetest"
 )
 
 // What users can see happen to a job in pieces.
@@ -33,34 +34,25 @@ const joinOnce = `sh -c '{ echo begin; cat {parts}; echo end; } >{output}'`
 // checkPieces reads a committed job's record: only a merge of pieces that cover every step, or a whole attempt, may have committed it.
 func (u *physicist) checkPieces(task string, job *api.Job) {
 	won := committedAttempt(job)
-	beforeRetry := func(a *api.Attempt) bool { return a.GetId().GetTask() != won.GetId().GetTask() }
-	done := slices.DeleteFunc(outcomes(job, api.Outcome_OUTCOME_PIECE_DONE), beforeRetry)
 	if won.GetId().GetPiece() == 0 {
 		return
 	}
 	u.record.see(sawCut)
-	reached, finished, regions := map[uint32]bool{0: true}, map[uint32]bool{}, map[string]bool{}
-	slices.SortStableFunc(done, func(a, b *api.Attempt) int { return int(a.GetId().GetPiece()) - int(b.GetId().GetPiece()) })
-	for _, a := range done {
+	finished, regions := map[uint32]bool{}, map[string]bool{}
+	for _, a := range promisetest.Pieces(job, won) {
 		first := a.GetId().GetPiece()
 		if finished[first] {
 			u.record.see(sawRedo)
 		}
-		reached[a.GetEndStep()], finished[first], regions[a.GetRegion()] = reached[a.GetEndStep()] || reached[first], true, true
+		finished[first], regions[a.GetRegion()] = true, true
 	}
 	if len(regions) > 1 {
 		u.record.see(sawRegions)
 	}
-	if !reached[won.GetSteps()] || won.GetId().GetPiece() != won.GetSteps() {
-		u.failf("the finished pieces of job %s.%d do not cover its steps: %v", task, job.GetJob(), job.GetAttempts())
+	if err := promisetest.Covered(job, won); err != nil {
+		u.failf("job %s.%d: %v", task, job.GetJob(), err)
 	}
-	ids := map[[3]uint64]bool{}
 	for _, a := range job.GetAttempts() {
-		id := [3]uint64{a.GetId().GetTask(), uint64(a.GetId().GetPiece()), uint64(a.GetId().GetAttempt())}
-		if ids[id] || a.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED {
-			u.failf("job %s.%d has committed, with an attempt that runs or is listed twice: %v", task, job.GetJob(), job.GetAttempts())
-		}
-		ids[id] = true
 		if a.GetUsage().GetEndStep() > 0 {
 			u.record.see(sawTrim)
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -22,6 +21,7 @@ import (
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/localgrid/promisetest"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -227,15 +227,10 @@ func (u *physicist) remove(task string) {
 
 // fetch gets what there is of a task.
 func (u *physicist) fetch(task string) (got map[string]string, manifest client.Manifest) {
-	dir, got := filepath.Join(u.Work, u.fresh("out")), map[string]string{}
+	dir := filepath.Join(u.Work, u.fresh("out"))
 	defer os.RemoveAll(dir)
 	u.do("get", "--partial", task, dir)
-	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, _ error) error {
-		if !d.IsDir() && strings.Contains(name, "/") {
-			got[name] = string(must(os.ReadFile(filepath.Join(dir, name))))
-		}
-		return nil
-	})
+	got = must(promisetest.JobsFiles(dir))
 	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, client.ManifestName))), &manifest); err != nil {
 		u.failf("the manifest of task %s: %v", task, err)
 	}
@@ -251,18 +246,8 @@ func (u *physicist) expect(task string, want map[string]string) client.Manifest 
 }
 
 func (u *physicist) compare(task string, got, want map[string]string) {
-	for name := range maps.Keys(want) {
-		got[name] += ""
-	}
-	for name, content := range got {
-		if content != want[name] {
-			same := 0
-			for same < min(len(content), len(want[name])) && content[same] == want[name][same] {
-				same++
-			}
-			from := max(0, same-100)
-			u.failf("%s of task %s is, from byte %d, %.300q, not %.300q", name, task, from, content[from:], want[name][from:])
-		}
+	if err := promisetest.SameFiles(got, want); err != nil {
+		u.failf("of task %s, %v", task, err)
 	}
 }
 
@@ -276,16 +261,14 @@ func (u *physicist) jobs(task string) (jobs []*api.Job) {
 	return jobs
 }
 
-func outcomes(job *api.Job, of api.Outcome) []*api.Attempt {
-	return slices.DeleteFunc(slices.Clone(job.GetAttempts()), func(a *api.Attempt) bool { return a.GetOutcome() != of })
-}
+func outcomes(job *api.Job, of api.Outcome) []*api.Attempt { return promisetest.Outcomes(job, of) }
 
 // finish waits for a task whose program never fails, so that no attempt may be blamed on it.
 func (u *physicist) finish(task string) {
 	u.do("wait", task, "--timeout", "4m")
 	for _, job := range u.jobs(task) {
-		if blamed := outcomes(job, api.Outcome_OUTCOME_FAILED); len(blamed) > 0 || len(outcomes(job, api.Outcome_OUTCOME_SUCCEEDED)) != 1 {
-			u.failf("job %s.%d had the attempts %v", task, job.GetJob(), job.GetAttempts())
+		if err := promisetest.CommittedOnce(job); err != nil {
+			u.failf("job %s.%d: %v", task, job.GetJob(), err)
 		}
 		u.checkPieces(task, job)
 	}

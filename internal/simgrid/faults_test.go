@@ -24,8 +24,9 @@ import (
 // Of the disks that cannot be replaced, it only ever damages those of one store and of a minority of the matchmakers.
 type nemesis struct {
 	*grid
-	frail  []*machine
-	backup []byte
+	frail      []*machine
+	frailStore *machine
+	backup     []byte
 
 	cutsMu sync.Mutex
 	cuts   map[*fault]func(a, b *machine) bool
@@ -43,7 +44,8 @@ func (g *grid) newNemesis() *nemesis {
 	n, r := &nemesis{grid: g, cuts: map[*fault]func(a, b *machine) bool{}}, g.random(1)
 	members := g.all("matchmaker")
 	r.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	n.frail = slices.Concat(members[:len(members)/2], []*machine{pick(r, g.all("store"))})
+	n.frailStore = pick(r, g.all("store"))
+	n.frail = slices.Concat(members[:len(members)/2], []*machine{n.frailStore})
 	for _, role := range []string{"cache", "relay", "origin"} {
 		n.frail = append(n.frail, g.all(role)...)
 	}
@@ -248,7 +250,7 @@ func (g *grid) shape(l *links, to simnet.Link) {
 func (f *fault) spoilsLink() {
 	region, bad := pick(f.Rand, slices.Sorted(maps.Keys(f.regions))), farLink()
 	bad.Loss, bad.Rate, bad.Queue = pick(f.Rand, []float64{0, 0.002, 0.01, 0.1}), pick(f.Rand, []float64{bad.Rate, 500e3, 30e3}), pick(f.Rand, []time.Duration{bad.Queue, 2 * time.Second})
-	defer f.says("%s: %+v", region, bad)()
+	defer f.says("%s: %v", region, bad)()
 	f.shape(f.regions[region], bad)
 	time.Sleep(f.length)
 	f.shape(f.regions[region], farLink())
@@ -258,7 +260,7 @@ func (f *fault) spoilsLink() {
 func (f *fault) sickens() {
 	m := f.victim()
 	bad := pick(f.Rand, []simnet.Link{{Delay: 300 * time.Millisecond}, {Delay: 2 * time.Second}, {Rate: 20e3, Queue: time.Second}, {Loss: 0.2}})
-	defer f.says("%s: %+v", m.Name, bad)()
+	defer f.says("%s: %v", m.Name, bad)()
 	f.shape(&m.links, bad)
 	time.Sleep(f.length)
 	f.shape(&m.links, nearLink())
@@ -325,11 +327,16 @@ func (f *fault) restores() {
 	f.kill(members...)
 	first := members[0]
 	host := f.net.Boot(first.Name, first.ip)
+	from, began := logtail.Options{Network: host, Patience: 15 * time.Second}, time.Now()
 	f.eventually(30*lease, "the backup is restored", func() error {
-		for _, m := range members {
-			check(simdisk.Image{}.Put(m.dir))
+		if time.Since(began) > 4*lease { // a store with no disk cannot join while there are no matchmakers
+			from.Without = []string{f.frailStore.Name}
 		}
-		_, found, err := matchmaker.Restore(context.Background(), first.dir, first.Name, first.Address, bytes.NewReader(f.backup), logtail.Options{Network: host, Patience: 15 * time.Second})
+		for _, m := range members {
+			m.old = nil // the manual has them emptied
+			check(m.old.Put(m.dir))
+		}
+		_, found, err := matchmaker.Restore(context.Background(), first.dir, first.Name, first.Address, bytes.NewReader(f.backup), from)
 		if err == nil {
 			f.note("restored from %s; whole: %v", found.From, found.Whole)
 		}

@@ -12,9 +12,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
@@ -209,15 +214,17 @@ func (g *grid) start(m *machine) {
 	if m.Role == localgrid.Pilot {
 		p := must(pilot.New(pilot.Config{
 			Invitation: g.invitation(m), Network: host, StandIn: g.newRunner, Dir: m.dir, Name: m.Name, Notice: notice, AnyUser: true, Unguarded: true, Unbarred: true,
-			Lend: &api.Resources{Cores: uint32(g.slots), MemoryBytes: int64(g.slots) << 32, DiskBytes: int64(g.slots) << 34},
+			Lend: &api.Resources{Cores: uint32(g.slots), MemoryBytes: int64(g.slots) << 35, DiskBytes: int64(g.slots) << 34},
 		}))
 		m.lent, run = p, func() error { defer p.Close(); return p.Run(ctx) }
 	}
 	go func() {
 		defer close(done)
 		err := run()
-		for ; errors.Is(err, node.ErrChanged) && ctx.Err() == nil; err = run() {
+		for ; (errors.Is(err, node.ErrChanged) || errors.Is(err, errExec)) && ctx.Err() == nil; err = run() {
+			g.see("own restarts")
 			g.note("%s starts again: %v", m.Name, err)
+			host.CloseAll()
 		}
 		if ctx.Err() == nil && (err != nil || m.Role != localgrid.Pilot) {
 			g.failf("%s has stopped by itself: %v", m.Name, err)
@@ -225,19 +232,39 @@ func (g *grid) start(m *machine) {
 	}()
 }
 
+var errExec = errors.New("it has replaced its process")
+
 // serve does what the role's command does.
 func (g *grid) serve(ctx context.Context, m *machine, host *simnet.Host) error {
-	role := api.ParseRole(m.Role)
-	o := node.Options{Dir: m.dir, Join: g.tokenFile(m), Listen: m.Address, Network: host, Log: slog.Default()}
-	if role == api.Role_ROLE_CACHE {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, 2)
+	o := node.Options{Dir: m.dir, Join: g.tokenFile(m), Listen: m.Address, Network: host, Log: slog.Default(), StartAgain: func() error {
+		ended <- errExec
+		select {}
+	}}
+	if m.Role == "cache" {
 		o.Capacity, o.Copies = cacheSize, cache.Copies()
 	}
-	n, err := node.Start(ctx, role, o)
+	n, err := node.Start(ctx, api.ParseRole(m.Role), o)
 	if err != nil {
 		return err
 	}
-	defer n.Close()
-	switch role {
+	go func() { ended <- g.play(ctx, n) }()
+	if err = <-ended; errors.Is(err, errExec) {
+		// Its database stays open, and goes by the number of the folder's descriptor. That must lead nowhere from now on.
+		nowhere := must(os.Open(os.DevNull))
+		check(errors.Join(unix.Dup3(int(nowhere.Fd()), must(strconv.Atoi(filepath.Base(n.Folder.Via(n.Dir)))), 0), nowhere.Close()))
+		open := n.Folder
+		n.Folder = nil
+		defer func() { n.Folder = open }() // which the goroutine that never returns keeps from the collector
+	}
+	n.Close()
+	return err
+}
+
+func (g *grid) play(ctx context.Context, n *node.Node) error {
+	switch n.Role {
 	case api.Role_ROLE_MATCHMAKER:
 		return matchmaker.Run(ctx, n)
 	case api.Role_ROLE_RELAY:

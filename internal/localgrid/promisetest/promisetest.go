@@ -58,11 +58,13 @@ func Covered(job *api.Job, won *api.Attempt) error {
 	return nil
 }
 
+const deliveryLists = ".tess-lists/"
+
 // JobsFiles reads the jobs' files in a folder that `get` or a delivery has written.
 func JobsFiles(dir string) (map[string]string, error) {
 	got := map[string]string{}
 	return got, fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
-		if err == nil && !d.IsDir() && strings.Contains(name, "/") && name[0] != '.' {
+		if err == nil && !d.IsDir() && strings.Contains(name, "/") && !strings.HasPrefix(name, deliveryLists) {
 			var text []byte
 			text, err = os.ReadFile(filepath.Join(dir, name))
 			got[name] = string(text)

@@ -25,10 +25,12 @@ type conn struct {
 	// Writes to a connection that speaks HTTP/2 never wait. Go holds a mutex across them, and virtual time stands still while
 	// another goroutine waits for that. The protocol's own windows bound what is written.
 	multiplexed, written bool
+	// Nor do those of a client whose TLS has begun to close, which Go's HTTP/1.1 does under a mutex. Its deadline gives that away.
+	closing, dialed bool
 }
 
 func join(a *Host, from netip.AddrPort, b *Host, to netip.AddrPort) (near, far *conn) {
-	near, far = &conn{host: a, at: from}, &conn{host: b, at: to}
+	near, far = &conn{host: a, at: from, dialed: true}, &conn{host: b, at: to}
 	near.peer, far.peer = far, near
 	for _, c := range []*conn{near, far} {
 		c.changed, c.host.conns = sync.NewCond(&a.net.mu), append(c.host.conns, c)
@@ -73,9 +75,6 @@ func (c *conn) Read(p []byte) (int, error) {
 	return 0, nil
 }
 
-// alert is the size of TLS's last word. That never waits either, since Go's HTTP/1.1 client says it under a mutex.
-const alert = 24
-
 func (c *conn) Write(p []byte) (n int, _ error) {
 	c.host.net.mu.Lock()
 	defer c.host.net.mu.Unlock()
@@ -84,7 +83,7 @@ func (c *conn) Write(p []byte) (n int, _ error) {
 	}
 	for c.written = true; c.err == nil; {
 		more := len(p) - n
-		if !c.multiplexed && len(p) != alert {
+		if !c.multiplexed && !c.closing {
 			more = min(more, c.out.room())
 		}
 		if c.out.put(p[n:][:more]); n+more == len(p) {
@@ -136,6 +135,8 @@ func (c *conn) RoundTrip() (now, least time.Duration) {
 
 func (c *conn) setDeadlines(t time.Time, which ...*time.Time) error {
 	c.host.net.Change(func() {
+		const forTLSToClose = 5 * time.Second
+		c.closing = c.closing || c.dialed && which[0] == &c.writeBy && time.Until(t) == forTLSToClose
 		for _, deadline := range which {
 			*deadline = t
 		}

@@ -28,6 +28,10 @@ type Link struct {
 	free    time.Time
 }
 
+func (l Link) String() string {
+	return fmt.Sprintf("%g bytes a second, a delay of %v, a queue of %v and a loss of %g", l.Rate, l.Delay, l.Queue, l.Loss)
+}
+
 // A Net joins hosts. Its lock is never held during a wait.
 type Net struct {
 	route func(from, to string) []*Link
@@ -135,6 +139,13 @@ func (h *Host) end(off bool) {
 	h.net.mu.Lock()
 	defer h.net.mu.Unlock()
 	h.dead, h.off = true, h.off || off
+	h.closeAll(off)
+}
+
+// CloseAll closes the host's sockets, as the exec of another program would.
+func (h *Host) CloseAll() { h.net.Change(func() { h.closeAll(false) }) }
+
+func (h *Host) closeAll(off bool) {
 	for _, l := range h.net.listeners {
 		if l.host == h {
 			l.close()
