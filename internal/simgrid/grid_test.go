@@ -19,8 +19,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
