@@ -49,19 +49,21 @@ func TestABurstOfBindingsCrossesALossyLink(t *testing.T) {
 // One relay restarts, and then large outputs fill a thin link for minutes. The pilots that run other jobs all live.
 func TestLivingPilotsKeepTheirJobsOnAFullLink(t *testing.T) {
 	simulate(t, 1, func(g *grid) {
-		const pilots, slots, skims = 12, 4, 12
+		const pilots, slots, skims = 16, 16, 4
 		g.build(shape{matchmakers: 3, origins: 1, regions: 1, pilots: pilots, slots: slots})
 		u, thin := g.newUser("user"), farLink()
 		long := u.submit(&api.TaskSpec{Program: making("whose", 100_000), Count: pilots*slots - skims})
 		g.awaitStarts(lease, pilots*slots-skims)
-		thin.Rate, thin.Queue, thin.Loss = 400e3, 500*time.Millisecond, 0.002
+		thin.Rate, thin.Queue, thin.Loss = 60e3, 2*time.Second, 0.002
 		g.shape(g.regions["r0"], thin)
 		relay := g.all("relay")[0]
 		g.kill(relay)
 		time.Sleep(lease / 4)
 		g.start(relay)
-		skim := u.submit(&api.TaskSpec{Program: making("fill", 1, "{job}", 6<<20), Count: skims})
-		g.within(10*lease, "the outputs have crossed", func() { u.finish(skim) })
+		skim := u.submit(&api.TaskSpec{Program: making("fill", 1, "{job}", 12<<20), Count: skims})
+		time.Sleep(4*lease)
+		g.shape(g.regions["r0"], farLink())
+		g.within(3*lease, "the outputs have crossed", func() { u.finish(skim) })
 		u.losesNone(skim)
 		u.losesNone(long)
 	})
@@ -86,7 +88,7 @@ func TestAReturningStoreCatchesUpWithAGrowingLog(t *testing.T) {
 				<-tick
 			}
 		}
-		for range 60 {
+		for range 90 {
 			submit()
 		}
 		thin := nearLink()
@@ -95,7 +97,7 @@ func TestAReturningStoreCatchesUpWithAGrowingLog(t *testing.T) {
 		g.kill(store)
 		churn(30)
 		g.start(store)
-		churn(100)
+		churn(130)
 		g.kill(g.all("store")[0])
 		g.within(5*time.Second, "a submission is confirmed without another store", func() { submit() })
 	})
