@@ -4416,14 +4416,10 @@ func (x *FindAliasesRequest) GetPaths() []string {
 }
 
 type FindAliasesResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Aliases    []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // for AddDatasetRequest.aliases, as they were given
-	Unanswered bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // no origin told
-	// Only clients of release 0.6 read silent, unseen and refused.
-	Silent        []string          `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`                                                                             // origins that did not tell of every path, and are not drained
-	Unseen        []string          `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`                                                                             // paths, as they were given, that only those origins may have
-	Pinned        []*File           `protobuf:"bytes,5,rep,name=pinned,proto3" json:"pinned,omitempty"`                                                                             // paths, as they were given, to add with File.pinned and these other_names
-	Refused       map[string]string `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by path, as it was given: why an origin cannot serve one that no other has shown
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // for AddDatasetRequest.aliases, as they were given
+	Unanswered    bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // no origin told
+	Pinned        []*File                `protobuf:"bytes,5,rep,name=pinned,proto3" json:"pinned,omitempty"`          // paths, as they were given, to add with File.pinned and these other_names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4472,30 +4468,9 @@ func (x *FindAliasesResponse) GetUnanswered() bool {
 	return false
 }
 
-func (x *FindAliasesResponse) GetSilent() []string {
-	if x != nil {
-		return x.Silent
-	}
-	return nil
-}
-
-func (x *FindAliasesResponse) GetUnseen() []string {
-	if x != nil {
-		return x.Unseen
-	}
-	return nil
-}
-
 func (x *FindAliasesResponse) GetPinned() []*File {
 	if x != nil {
 		return x.Pinned
-	}
-	return nil
-}
-
-func (x *FindAliasesResponse) GetRefused() map[string]string {
-	if x != nil {
-		return x.Refused
 	}
 	return nil
 }
@@ -5926,19 +5901,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
 	"\x12FindAliasesRequest\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"\xa7\x02\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x88\x01\n" +
 	"\x13FindAliasesResponse\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\tR\aaliases\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x01(\bR\n" +
-	"unanswered\x12\x16\n" +
-	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x16\n" +
-	"\x06unseen\x18\x04 \x03(\tR\x06unseen\x12%\n" +
-	"\x06pinned\x18\x05 \x03(\v2\r.tess.v1.FileR\x06pinned\x12C\n" +
-	"\arefused\x18\x06 \x03(\v2).tess.v1.FindAliasesResponse.RefusedEntryR\arefused\x1a:\n" +
-	"\fRefusedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"X\n" +
+	"unanswered\x12%\n" +
+	"\x06pinned\x18\x05 \x03(\v2\r.tess.v1.FileR\x06pinnedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"X\n" +
 	"\x12ListArchiveRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12,\n" +
 	"\x12skip_empty_folders\x18\x02 \x01(\bR\x10skipEmptyFolders\"c\n" +
@@ -6055,7 +6024,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*SecondInput)(nil),          // 1: tess.v1.SecondInput
@@ -6139,178 +6108,176 @@ var file_api_tasks_proto_goTypes = []any{
 	nil,                          // 79: tess.v1.Job.MetaEntry
 	nil,                          // 80: tess.v1.AddDatasetRequest.MetaEntry
 	nil,                          // 81: tess.v1.Dataset.MetaEntry
-	nil,                          // 82: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 83: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 84: tess.v1.SetHashRequest.StampsEntry
-	nil,                          // 85: tess.v1.DropCopiesResponse.HomesEntry
-	(*Program)(nil),              // 86: tess.v1.Program
-	(*Needs)(nil),                // 87: tess.v1.Needs
-	(*Keeping)(nil),              // 88: tess.v1.Keeping
-	(*Stored)(nil),               // 89: tess.v1.Stored
-	(*Manifest)(nil),             // 90: tess.v1.Manifest
-	(*Node)(nil),                 // 91: tess.v1.Node
-	(*Binding)(nil),              // 92: tess.v1.Binding
-	(*Directory)(nil),            // 93: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 94: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 95: tess.v1.Expiry
-	(*AttemptID)(nil),            // 96: tess.v1.AttemptID
-	(*Part)(nil),                 // 97: tess.v1.Part
-	(Outcome)(0),                 // 98: tess.v1.Outcome
-	(*Usage)(nil),                // 99: tess.v1.Usage
-	(Cause)(0),                   // 100: tess.v1.Cause
-	(*File)(nil),                 // 101: tess.v1.File
-	(*Input)(nil),                // 102: tess.v1.Input
+	nil,                          // 82: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 83: tess.v1.SetHashRequest.StampsEntry
+	nil,                          // 84: tess.v1.DropCopiesResponse.HomesEntry
+	(*Program)(nil),              // 85: tess.v1.Program
+	(*Needs)(nil),                // 86: tess.v1.Needs
+	(*Keeping)(nil),              // 87: tess.v1.Keeping
+	(*Stored)(nil),               // 88: tess.v1.Stored
+	(*Manifest)(nil),             // 89: tess.v1.Manifest
+	(*Node)(nil),                 // 90: tess.v1.Node
+	(*Binding)(nil),              // 91: tess.v1.Binding
+	(*Directory)(nil),            // 92: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 93: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 94: tess.v1.Expiry
+	(*AttemptID)(nil),            // 95: tess.v1.AttemptID
+	(*Part)(nil),                 // 96: tess.v1.Part
+	(Outcome)(0),                 // 97: tess.v1.Outcome
+	(*Usage)(nil),                // 98: tess.v1.Usage
+	(Cause)(0),                   // 99: tess.v1.Cause
+	(*File)(nil),                 // 100: tess.v1.File
+	(*Input)(nil),                // 101: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	86,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	87,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	85,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	86,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	3,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	4,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	2,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	4,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	88,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	87,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
 	1,   // 7: tess.v1.TaskSpec.with:type_name -> tess.v1.SecondInput
 	1,   // 8: tess.v1.TaskSpec.friends:type_name -> tess.v1.SecondInput
 	70,  // 9: tess.v1.SecondInput.pairs:type_name -> tess.v1.SecondInput.PairsEntry
-	87,  // 10: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	86,  // 10: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
 	71,  // 11: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
 	72,  // 12: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	89,  // 13: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	90,  // 14: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	88,  // 13: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	89,  // 14: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
 	73,  // 15: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
-	91,  // 16: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	90,  // 16: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,   // 17: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,   // 18: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	15,  // 19: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	12,  // 20: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
 	0,   // 21: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
 	74,  // 22: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	92,  // 23: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	91,  // 23: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
 	12,  // 24: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
-	87,  // 25: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	86,  // 25: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	4,   // 26: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	4,   // 27: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
 	75,  // 28: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	88,  // 29: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	92,  // 30: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	93,  // 31: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	94,  // 32: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	95,  // 33: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	87,  // 29: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	91,  // 30: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	92,  // 31: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	93,  // 32: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	94,  // 33: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
 	19,  // 34: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	24,  // 35: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	91,  // 36: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	90,  // 36: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
 	76,  // 37: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	77,  // 38: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
-	91,  // 39: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	90,  // 39: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
 	26,  // 40: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
 	78,  // 41: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	33,  // 42: tess.v1.Job.skipped:type_name -> tess.v1.Omission
 	79,  // 43: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
 	25,  // 44: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	96,  // 45: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	97,  // 46: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	96,  // 47: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	98,  // 48: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	99,  // 49: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	89,  // 50: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	100, // 51: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	95,  // 45: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	96,  // 46: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	95,  // 47: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	97,  // 48: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	98,  // 49: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	88,  // 50: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	99,  // 51: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	19,  // 52: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,   // 53: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	4,   // 54: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	91,  // 55: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	90,  // 55: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	29,  // 56: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	32,  // 57: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	33,  // 58: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
 	31,  // 59: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
 	30,  // 60: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
-	87,  // 61: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	86,  // 61: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	4,   // 62: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	40,  // 63: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	43,  // 64: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	96,  // 65: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	101, // 66: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	95,  // 65: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	100, // 66: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	4,   // 67: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	101, // 68: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	100, // 68: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
 	80,  // 69: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
 	81,  // 70: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	101, // 71: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	82,  // 72: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	101, // 73: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	101, // 74: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	45,  // 75: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	45,  // 76: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	83,  // 77: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	101, // 78: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	102, // 79: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	93,  // 80: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	84,  // 81: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	96,  // 82: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	96,  // 83: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	66,  // 84: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	85,  // 85: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 86: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 87: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 88: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 89: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 90: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 91: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 92: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 93: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 94: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 95: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 96: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	34,  // 97: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	36,  // 98: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	38,  // 99: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	41,  // 100: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	44,  // 101: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	48,  // 102: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	46,  // 103: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	51,  // 104: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	49,  // 105: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	53,  // 106: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	55,  // 107: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	57,  // 108: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	47,  // 109: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	59,  // 110: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	61,  // 111: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	68,  // 112: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	65,  // 113: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	63,  // 114: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 115: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 116: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 117: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 118: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 119: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 120: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 121: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 122: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 123: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 124: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 125: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	35,  // 126: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	37,  // 127: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	39,  // 128: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	42,  // 129: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	45,  // 130: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	45,  // 131: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	56,  // 132: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	52,  // 133: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	50,  // 134: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	54,  // 135: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	56,  // 136: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	58,  // 137: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	45,  // 138: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	60,  // 139: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	62,  // 140: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	69,  // 141: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	67,  // 142: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	64,  // 143: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	115, // [115:144] is the sub-list for method output_type
-	86,  // [86:115] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	100, // 71: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	100, // 72: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	100, // 73: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	45,  // 74: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	45,  // 75: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	82,  // 76: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	100, // 77: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	101, // 78: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	92,  // 79: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	83,  // 80: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	95,  // 81: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	95,  // 82: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	66,  // 83: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	84,  // 84: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 85: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 86: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 87: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 88: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 89: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 90: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 91: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 92: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 93: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 94: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 95: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	34,  // 96: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	36,  // 97: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	38,  // 98: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	41,  // 99: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	44,  // 100: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	48,  // 101: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	46,  // 102: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	51,  // 103: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	49,  // 104: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	53,  // 105: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	55,  // 106: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	57,  // 107: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	47,  // 108: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	59,  // 109: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	61,  // 110: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	68,  // 111: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	65,  // 112: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	63,  // 113: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 114: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 115: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 116: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 117: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 118: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 119: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 120: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 121: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 122: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 123: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 124: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	35,  // 125: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	37,  // 126: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	39,  // 127: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	42,  // 128: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	45,  // 129: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	45,  // 130: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	56,  // 131: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	52,  // 132: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	50,  // 133: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	54,  // 134: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	56,  // 135: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	58,  // 136: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	45,  // 137: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	60,  // 138: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	62,  // 139: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	69,  // 140: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	67,  // 141: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	64,  // 142: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	114, // [114:143] is the sub-list for method output_type
+	85,  // [85:114] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -6334,7 +6301,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   86,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

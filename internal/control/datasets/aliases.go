@@ -33,32 +33,13 @@ func (svc *Service) FindAliases(ctx context.Context, req *api.FindAliasesRequest
 		}
 		spellings[path] = append(spellings[path], typed)
 	}
-	resp := &api.FindAliasesResponse{Unanswered: true, Refused: map[string]string{}}
+	resp := &api.FindAliasesResponse{Unanswered: true}
 	var listed []listedFile
-	told := map[string]int{} // of how many paths, by origin
-	origins, refused := svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), map[string]string{}
-	svc.lookUp(ctx, origins, slices.Sorted(maps.Keys(spellings)), func(origin string, l originListing) {
+	origins := svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	svc.lookUp(ctx, origins, slices.Sorted(maps.Keys(spellings)), func(_ string, l originListing) {
 		count := len(l.files) + len(l.missing) + len(l.refused)
 		listed, resp.Unanswered = append(listed, l.files...), resp.GetUnanswered() && count == 0
-		told[origin] += count
-		maps.Copy(refused, l.refused)
 	})
-	for _, origin := range origins {
-		if told[origin.GetName()] < len(spellings) && !origin.GetDraining() {
-			resp.Silent = append(resp.Silent, origin.GetName())
-		}
-	}
-	seen := pathsOf(listed)
-	for path, typed := range spellings {
-		if len(resp.GetSilent()) > 0 && !seen[path] {
-			resp.Unseen = append(resp.Unseen, typed...)
-		}
-		for _, spelling := range typed {
-			if refused[path] != "" && !seen[path] {
-				resp.Refused[spelling] = refused[path]
-			}
-		}
-	}
 	files, aliases, err := splitAliases(ctx, listed, svc.fetchHashes)
 	for _, f := range aliases {
 		resp.Aliases = append(resp.Aliases, spellings[f.GetPath()]...)

@@ -39,10 +39,10 @@ type cache struct {
 	incarnation  uint64
 	seq          uint64
 	oldestKey    uint32 // at its snapshot. The capabilities in its orders end with their key, so it then starts again.
-	complete     bool // its snapshot has arrived in full
-	down         bool // it must start again with a snapshot
-	prompted     bool // it has been asked to tell
-	unlisted     bool // it is down because the directory lacked it, as it may lack one that has just joined
+	complete     bool   // its snapshot has arrived in full
+	down         bool   // it must start again with a snapshot
+	prompted     bool   // it has been asked to tell
+	unlisted     bool   // it is down because the directory lacked it, as it may lack one that has just joined
 	heard        float64
 	retained     []uint64 // the answer to request seq, which a repeat must get too
 	stats        *api.CacheStats

@@ -205,9 +205,6 @@ func (svc *Service) resolveSoftware(ctx context.Context, r pebble.Reader, info *
 			return err
 		}
 		spec.Software, tags = s.GetInfo().Ref(), []string{api.SoftwareTag}
-		if s.GetInfo().GetOtherPath() != "" {
-			tags = append(tags, api.MendedTag)
-		}
 		if arch := s.GetInfo().GetArch(); arch != "" && api.TagOutlasts(api.ArchTag+arch, needs.GetTags()) {
 			tags = append(tags, api.ArchTag+arch)
 		}
