@@ -83,9 +83,11 @@ func (all *Statuses) sum(task uint64, first *Progress) (standing, error) {
 			stalled, s.Reason, s.cause = true, p.GetHold(), ""
 		case w.Held:
 			stalled, s.Reason, s.cause = true, w.Reason, w.cause
-			s.Queued, s.Held = s.GetQueued()-p.GetBlocked(), s.GetHeld()+p.GetBlocked()
 		case !stalled:
 			s.Reason = cmp.Or(s.GetReason(), w.Reason)
+		}
+		if w.Held || p.Stalled() && p.GetHold() != "" {
+			s.Queued, s.Held = s.GetQueued()-p.GetBlocked(), s.GetHeld()+p.GetBlocked()
 		}
 	}
 	switch {

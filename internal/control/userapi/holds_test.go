@@ -62,6 +62,31 @@ func TestHoldsByHandLast(t *testing.T) {
 	}
 }
 
+func TestAHeldJobIsShownAsHeldThoughItWaitsForOthersToo(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	source := g.Run("submit", "--count", "4", "--output", "n", "--wait", "--", "touch", "n")
+	merge := g.Run("merge", source, "--fan-in", "2", "--output", "n", "--", "sh", "-c", "sleep 600; cat {parts} >{output}")
+	g.Eventually("its first level runs", func() bool { return g.status(merge).GetRunning() > 0 })
+	for _, c := range []struct {
+		what string
+		jobs int
+	}{{merge + ".0", 1}, {merge, 3}} {
+		g.Run("hold", c.what)
+		if listed := g.Run("jobs", merge, "--state", "held"); strings.Count(listed, "held by") != c.jobs {
+			t.Errorf("after a hold of %s, the held jobs are:\n%s", c.what, listed)
+		}
+	}
+	if s := g.status(merge); s.GetHeld() != 3 || s.GetQueued() != 0 {
+		t.Errorf("the task is %v", s)
+	}
+	g.Run("release", merge)
+	if listed := g.Run("jobs", merge); strings.Contains(listed, "held") {
+		t.Errorf("after the release:\n%s", listed)
+	}
+	g.Run("cancel", merge)
+}
+
 func TestAChainStartsThoughItsFollowersFillTheQueue(t *testing.T) {
 	t.Parallel()
 	g := start(t, func(s *api.Settings) { s.MaxQueued, s.MaxQueuedPerUser = 8, 8 })

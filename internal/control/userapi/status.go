@@ -224,7 +224,7 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 			if waits[v.ID], err = queue.NewStatuses(r).Wait(v.ID, v.Progress); err != nil {
 				return nil, err
 			}
-			if waits[v.ID].Held && state == queue.Held { // the log has them as queued
+			if v.Progress.GetBlocked() > 0 && state == queue.Held { // the log has some of them as queued
 				state = ""
 			}
 		}
@@ -279,6 +279,9 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 		Job: number, State: job.State, Reason: job.Reason, Attempts: attempts, Removed: job.History.GetRemoved(),
 		Dataset: plan.GetDataset(), Labels: plan.GetLabels(), Args: plan.GetArgs(), Intermediate: plan.GetIntermediate(),
 		Skipped: job.History.GetSkipped(), Meta: plan.GetMeta(),
+	}
+	if hold := cmp.Or(job.Task.Progress.GetHold(), job.Reason); job.Blocked && hold != "" { // it will not run when its turn comes
+		out.State, out.Reason = queue.Held, hold
 	}
 	for _, o := range out.GetSkipped() {
 		o.Task, o.Job = chain[0].ID, &number
