@@ -12,17 +12,17 @@ import (
 // A store exists only once it has been made on purpose.
 //
 // A store whose disk is not mounted finds an empty folder, or an old one, and what it kept there would be hidden by the mount.
-// No look at the folder tells that from a new disk, so somebody has to say. There are two ways: a token that no store has
-// joined with, and `tess store init`. Each is spent by the join that it allows, so a command that is repeated at boot has neither.
-// Without one, a store is let in only with its identity, and not from under the mount on which it last ran.
+// No look at the folder tells that from a new disk, so somebody has to say. There are two ways: a name that no store has,
+// and `tess store init`. Each is spent by the join that it allows, so a command that is repeated at boot has neither. A new token
+// says nothing of the folder, since it may have been put where the next boot reads it.
+// Without one of the two, a store is let in only with its identity, and not from under the mount on which it last ran.
 
 var errNotMade = errors.New("is not the folder in which this store last ran")
 
 // admitFolder notes where a store has its folder. Call it before the token is noted as used.
-func (s *State) admitFolder(claims *api.Claims, now *api.ServerFolder) error {
-	name := claims.GetName()
+func (s *State) admitFolder(name string, now *api.ServerFolder) error {
 	was := s.Folders[name]
-	if id, joined := s.NodeTokens[name]; joined && id == claims.GetId() && !now.GetMade() {
+	if _, joined := s.NodeTokens[name]; joined && !now.GetMade() {
 		const remedy = "Mount its disk. If that is gone for good, and this folder is to take its place, run: tess store init"
 		if now.GetBlank() != "" && now.GetBlank() != was.GetBlank() { // the same one asks again if the answer was lost
 			return fmt.Errorf("%s %w, since it is empty. %s %[1]s", now.GetPath(), errNotMade, remedy)

@@ -28,7 +28,12 @@ func TestAStoreIsLetInOnlyWhereItWasMade(t *testing.T) {
 		{what: "the folder that they were copied from", token: "1", path: "/data/s", mount: "/data", refused: true},
 		{what: "its files, moved off the disks and marked", token: "1", path: "/data/s", mount: "/", made: true},
 		{what: "the next start there", token: "1", path: "/data/s", mount: "/"},
-		{what: "a second token", token: "2", path: "/data/s", mount: "/", blank: "f"},
+		{what: "its files, on a disk again", token: "1", path: "/data/s", mount: "/data"},
+		{what: "a renewed token, under the mount", token: "2", path: "/data/s", mount: "/", blank: "f", refused: true},
+		{what: "a renewed token, in an old folder there", token: "2", path: "/data/s", mount: "/", refused: true},
+		{what: "a renewed token, in a container's volume that has no disk behind it", token: "2", path: "/data/s", mount: "/data", blank: "g", refused: true},
+		{what: "a renewed token, in its own folder", token: "2", path: "/data/s", mount: "/data"},
+		{what: "a new token and a new disk, marked", token: "3", path: "/data/s", mount: "/", blank: "h", made: true},
 	} {
 		found := &api.ServerFolder{Path: []byte(c.path), Mount: []byte(c.mount), Blank: c.blank, Made: c.made}
 		err := s.Admit(&api.Claims{Role: api.Role_ROLE_STORE, Name: "s", Id: c.token}, &api.JoinRequest{Role: api.Role_ROLE_STORE, Address: "s:1", Folder: found})

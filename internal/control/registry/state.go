@@ -175,7 +175,7 @@ func (s *State) Admit(claims *api.Claims, req *api.JoinRequest) error {
 	}
 	if n.Role == api.Role_ROLE_STORE {
 		n.Vocabulary = req.Vocabulary
-		if err := s.admitFolder(claims, req.Folder); err != nil {
+		if err := s.admitFolder(claims.Name, req.Folder); err != nil {
 			return err
 		}
 	}

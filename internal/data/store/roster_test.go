@@ -101,6 +101,20 @@ func TestNoStoreIsMadeByStartingItInAnEmptyFolder(t *testing.T) {
 	}
 }
 
+func TestAStoreWhoseIdentityIsDamagedJoinsAgainByItself(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, patient(Config{}), "s0", "s1")
+	s := g.stores[0]
+	s.stop()
+	check(t, os.WriteFile(filepath.Join(s.Dir, "identity"), []byte("rotten"), 0o600))
+	n, err := node.Start(t.Context(), api.Role_ROLE_STORE, node.Options{Dir: s.Dir, Join: g.Invitation(&api.Node{Name: s.Name, Role: api.Role_ROLE_STORE}), Listen: s.Address})
+	check(t, err)
+	defer n.Close()
+	if n.Founded() {
+		t.Error("it would take empty disks for new ones")
+	}
+}
+
 func TestAnEmptyDiskIsUsedOnlyOnceItIsMarked(t *testing.T) {
 	t.Parallel()
 	r := newRack(t)

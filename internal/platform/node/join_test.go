@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/platform/waittest"
@@ -59,7 +60,9 @@ func TestANewTokenBringsBackAnOldFolder(t *testing.T) {
 		tokens := need(g.Registry.ListTokens(t.Context(), new(api.ListTokensRequest))).Tokens
 		return tokens[len(tokens)-1].IssuedMs > first
 	})
-	successor := start(t.TempDir(), present)
+	disk := t.TempDir()
+	need(0, folder.Mark(disk))
+	successor := start(disk, present)
 	stop := serve(successor)
 	g.Settle()
 	staysOut := func(token, which, cause string) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/rand"
+	"os"
 	"path/filepath"
 
 	"google.golang.org/protobuf/proto"
@@ -12,10 +13,11 @@ import (
 
 // A store tells the leader what it has found at Dir, and the leader decides whether it may run there. The rule is in registry/folders.go.
 
-func (n *Node) findFolder(blank bool) error {
+// findFolder notes what is at Dir. An identity that is damaged still shows that the store has run there.
+func (n *Node) findFolder(mayBeBlank bool) error {
 	mount, err := folder.MountOf(n.Dir)
 	n.found = &api.ServerFolder{Path: []byte(filepath.Clean(n.Dir)), Mount: []byte(mount.Point), Made: folder.Marked(n.Dir)}
-	if blank {
+	if _, missing := os.Lstat(filepath.Join(n.Dir, identityFile)); mayBeBlank && missing != nil {
 		n.found.Blank = rand.Text()
 	}
 	return err
@@ -36,5 +38,5 @@ func (n *Node) spendMark() {
 	}
 }
 
-// Founded reports whether this start has made a store, with a token that none had joined with.
+// Founded reports whether this start has made a store, of a name that the grid did not have.
 func (n *Node) Founded() bool { return n.found.GetBlank() != "" && !n.found.GetMade() }
