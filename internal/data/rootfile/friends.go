@@ -13,16 +13,29 @@ import (
 // ErrUnproven means that nothing in two files shows them to have the same events.
 const ErrUnproven = BadFileError("only their names pair them, since they do not both have a column event or eventNumber that tells their events apart")
 
+// A Ground is why two files are taken for friends.
+type Ground int
+
+// Each says more than the one before.
+const (
+	ByName   Ground = iota // only their names are alike
+	ByOrigin               // a job made one from the other, or both together
+	ByList                 // the user says so
+)
+
+// ErrUnordered means that a friend's origin does not show that it has its input's order.
+const ErrUnordered = BadFileError("it has no event numbers, and ROOT wrote it as an RNTuple of several clusters, which threads leave in any order")
+
 // Befriend finds the tree of a friend that goes with one of a file. It fails with a BadFileError unless they have as many entries, and
-// agree in all the event numbers that both have. They must have some, unless they are vouched for: by the job that made one from the
-// other, or by the user. Without a name the file's tree is Events, or else the one that the friend's suggests.
-// It returns "" for a pair that is vouched for and has no trees.
-func (rd *Reader) Befriend(ctx context.Context, file, friend File, name string, vouched bool) (string, error) {
+// agree in all the event numbers that both have. They must have some, unless there is a better ground than their names.
+// Without a name the file's tree is Events, or else the one that the friend's suggests.
+// It returns "" for a pair that has such a ground and no trees.
+func (rd *Reader) Befriend(ctx context.Context, file, friend File, name string, ground Ground) (string, error) {
 	own, other, err := rd.pairedTrees(ctx, file, friend, cmp.Or(name, "Events"))
 	switch {
 	case err != nil:
 		return "", err
-	case own.Path == "" && !vouched:
+	case own.Path == "" && ground == ByName:
 		return "", ErrUnproven
 	case other.Path == "" && own.Entries > 0:
 		return "", BadFileError(fmt.Sprintf("it has neither a tree %s nor just one other with entries", own.Path))
@@ -31,7 +44,7 @@ func (rd *Reader) Befriend(ctx context.Context, file, friend File, name string, 
 	case own.Entries == 0:
 		return other.Path, nil
 	}
-	return other.Path, rd.compareEvents(ctx, file, friend, own, other, vouched)
+	return other.Path, rd.compareEvents(ctx, file, friend, own, other, ground)
 }
 
 // pairedTrees returns a tree with no path for a file that has none to compare.
@@ -72,7 +85,7 @@ func ofInput(err error) error {
 	return err
 }
 
-func (rd *Reader) compareEvents(ctx context.Context, file, friend File, own, other tree, vouched bool) error {
+func (rd *Reader) compareEvents(ctx context.Context, file, friend File, own, other tree, ground Ground) error {
 	theirs, err := rd.ask(ctx, question{Size: friend.Size, Tree: other.Path, Number: true}, friend.Fetch)
 	if err != nil {
 		return err
@@ -99,8 +112,10 @@ func (rd *Reader) compareEvents(ctx context.Context, file, friend File, own, oth
 		return nil
 	case theirs.Numbering.Reshuffled:
 		return BadFileError("it was written by several threads, which change the order of the entries: write it with one, or copy the input's column event or eventNumber into it")
-	case !vouched:
+	case ground == ByName:
 		return ErrUnproven
+	case ground == ByOrigin && theirs.Numbering.Unordered:
+		return ErrUnordered
 	}
 	return nil
 }

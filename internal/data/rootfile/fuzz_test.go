@@ -38,7 +38,7 @@ func FuzzReaders(f *testing.F) {
 		for _, tree := range []string{"Events", "Columns", "deep/Runs"} {
 			check(countIn(t, &rd, data, tree))
 			check(rd.View(t.Context(), fileOf(data), tree, nil))
-			check(rd.Befriend(t.Context(), fileOf(data), fileOf(data), tree, true))
+			check(rd.Befriend(t.Context(), fileOf(data), fileOf(data), tree, ByOrigin))
 			ranges, err := locateIn(t, &rd, data, tree, "*")
 			if check(ranges, err); slices.ContainsFunc(ranges, func(r Range) bool { return !all.Cover(r) }) {
 				t.Errorf("a file of %d bytes has %v", len(data), ranges)

@@ -15,6 +15,7 @@ import (
 type numbering struct {
 	Columns    map[string]*digest // by role
 	Reshuffled bool               // ROOT says that threads wrote it in an order of their own
+	Unordered  bool               // they may have, in a format that would not say so
 }
 
 // roleOf returns what a column's name says that it numbers, as CMS or ATLAS name those, or nothing.
@@ -133,6 +134,9 @@ func numberedOf(file *riofs.File, key *riofs.Key, n *numbering) ([]numbered, err
 		return nil, err
 	}
 	if key.ClassName() == rntupleClass {
+		if n.Unordered, err = mayBeUnordered(file, data); err != nil {
+			return nil, err
+		}
 		return numberedFields(file, data)
 	}
 	top := &column{}

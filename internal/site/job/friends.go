@@ -25,10 +25,10 @@ func (f *friendships) check(ctx context.Context, a *Attempt, step int) error {
 	for i := from; i < to; i++ {
 		for _, named := range a.b.GetFriends() {
 			input, friend := a.b.GetInputs()[i], named.GetInputs()[i]
-			tree, err := a.runner.counter.Befriend(ctx, a.rootFile(ctx, input), a.rootFile(ctx, friend), wanted, named.GetListed() || related(input.GetFile(), friend.GetFile()))
+			tree, err := a.runner.counter.Befriend(ctx, a.rootFile(ctx, input), a.rootFile(ctx, friend), wanted, groundOf(named, input.GetFile(), friend.GetFile()))
 			if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
-				if bad == rootfile.ErrUnproven {
-					bad += rootfile.BadFileError(". Copy that column into the friend, or say which files pair with --friend-list " + named.GetName() + "=FILE")
+				if bad == rootfile.ErrUnproven || bad == rootfile.ErrUnordered {
+					bad += rootfile.BadFileError(". Copy the input's event numbers into the friend, or say which files pair with --friend-list " + named.GetName() + "=FILE")
 				}
 				return fault.Blame("%s cannot be the friend of %s (--friend %s): %v", friend.GetFile().Shown(), input.GetFile().Shown(), named.GetName(), bad)
 			} else if err != nil {
@@ -43,8 +43,13 @@ func (f *friendships) check(ctx context.Context, a *Attempt, step int) error {
 	return nil
 }
 
-// related reports whether a friend goes with an input by its origin. The leader pairs an output only with what it was made from, or beside.
-func related(input, friend *api.File) bool {
-	maker, _ := friend.Maker()
-	return maker != 0 || friend.GetId() == input.GetId()
+// groundOf says why a friend goes with an input. The leader pairs an output only with what it was made from, or beside.
+func groundOf(named *api.NamedInputs, input, friend *api.File) rootfile.Ground {
+	switch maker, _ := friend.Maker(); {
+	case named.GetListed() || friend.GetId() == input.GetId():
+		return rootfile.ByList
+	case maker != 0:
+		return rootfile.ByOrigin
+	}
+	return rootfile.ByName
 }

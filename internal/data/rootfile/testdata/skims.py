@@ -2,6 +2,7 @@
 
 import array
 import os
+import subprocess
 from collections.abc import Iterable
 
 import awkward as ak
@@ -101,6 +102,17 @@ void writeFields(const char *name, int addedAt, bool swapped) {
 ROOT.writeFields("numbered-fields.root", 0, False)
 ROOT.writeFields("numbered-fields-last-swapped.root", 0, True)
 ROOT.writeFields("numbered-fields-from-1500.root", 1500, False)
+
+# Friends of those, with no event numbers.
+with uproot.recreate("scores-uproot.root") as file:
+    file.mkrntuple("Events", {"score": np.zeros(1000)}).extend({"score": np.ones(2000)})
+fields = ROOT.RDF.RSnapshotOptions()
+fields.fOutputFormat = ROOT.RDF.ESnapshotOutputFormat.kRNTuple
+for name, threads in {"one-thread": 1, "threads": 4}.items():
+    ROOT.EnableImplicitMT(threads) if threads > 1 else ROOT.DisableImplicitMT()
+    ROOT.RDataFrame(len(ALL)).Define("score", "1.f").Snapshot("Events", f"scores-{name}.root", ["score"], fields)
+ROOT.DisableImplicitMT()
+subprocess.run(["hadd", "-f", "scores-threads-merged.root", "scores-threads.root"], check=True)
 
 for name, compression in {"old-compression": 301, "unclosed": 101}.items():
     file, events = ROOT.TFile(f"{name}.root", "recreate", "", compression), ROOT.TTree("Events", "")
