@@ -80,3 +80,6 @@ func (s Steps) Slice(step int) (slice, of int) {
 }
 
 func (s Steps) group(step int) int { return sort.SearchInts(s.starts, step+1) - 1 }
+
+// RefusesTracing reports whether the task has asked to run untraced.
+func (p *Program) RefusesTracing() bool { return p.GetEnv()["TESS_TRACE"] == "0" }

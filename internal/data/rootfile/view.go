@@ -59,6 +59,9 @@ func (v *View) Filled() int64 { return v.Original + int64(len(v.Patches[len(v.Pa
 // Traps is where those begin.
 func (v *View) Traps() int64 { return (v.Filled()/trapSize+1)*trapSize + trapGap }
 
+// Gap is an offset that is far from both the data and the traps.
+func (v *View) Gap() int64 { return v.Traps() - trapGap/2 }
+
 // Size is where they end.
 func (v *View) Size() int64 { return v.Traps() + int64(min(len(v.Hidden), mostTraps))*trapSize }
 

@@ -53,5 +53,5 @@ func (d *debuggers) has(task uint64) bool {
 // prepare comes before a program is started, and decides whether it is traced. A task may say no with TESS_TRACE=0.
 func (d *debuggers) prepare(box *workdir.Box, b *api.Binding) {
 	box.NewProgram()
-	box.Untraced, box.NoLoans = b.GetProgram().GetEnv()["TESS_TRACE"] == "0", d.has(b.GetId().GetTask())
+	box.Untraced, box.NoLoans = b.GetProgram().RefusesTracing(), d.has(b.GetId().GetTask())
 }

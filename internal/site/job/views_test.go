@@ -96,21 +96,38 @@ func TestOnlyTheFirstRangeReadsAFilesOtherObjects(t *testing.T) {
 	}
 }
 
+// inMemory puts a machine's files where a hole that is read leaves no page behind, so that only the tracer can tell.
+func inMemory(t *testing.T, box *sandbox.Config, cfg *Config) {
+	dir, err := os.MkdirTemp("/dev/shm", "tess-test-") //nolint:usetesting // it must be there
+	must(t, err)
+	t.Cleanup(func() { _ = sandbox.RemoveAll(dir) })
+	must(t, os.Chmod(dir, 0o755))
+	box.Dir, cfg.Dir = dir+"/boxes", dir+"/jobs"
+}
+
+// Bug 5002.
+func TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads(t *testing.T) {
+	for name, env := range map[string]map[string]string{"by the site": nil, "by the task": {"TESS_TRACE": "0"}} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, func(box *sandbox.Config, cfg *Config) { inMemory(t, box, cfg); box.NoTracing = env == nil })
+			job := func(alsoRead ...string) outcome {
+				b := inRanges(shell(`cksum $1 >/dev/null; echo $2`, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"))
+				b.Program.Env, b.Program.AlsoRead, b.MaySkip, b.Tries = env, alsoRead, 4, lastTry
+				return m.run(b)
+			}
+			job().ends(failed, "give --stream")
+			job("*").gives(map[string]string{"stdout": "0\n50\n"})
+		})
+	}
+}
+
 func TestALaterRangeThatCopiesItsWholeFileFails(t *testing.T) {
-	for name, box := range map[string]func(*sandbox.Config){
-		"on disk":   func(*sandbox.Config) {},
-		"in memory": func(box *sandbox.Config) { box.Dir = "" },
+	for name, place := range map[string]func(*testing.T, *sandbox.Config, *Config){
+		"on disk":   func(*testing.T, *sandbox.Config, *Config) {},
+		"in memory": inMemory,
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t, func(c *sandbox.Config, cfg *Config) {
-				if box(c); c.Dir == "" { // where a hole that is read leaves no page behind, so that only the tracer can tell
-					dir, err := os.MkdirTemp("/dev/shm", "tess-test-") //nolint:usetesting // it must be there
-					must(t, err)
-					t.Cleanup(func() { _ = sandbox.RemoveAll(dir) })
-					must(t, os.Chmod(dir, 0o755))
-					c.Dir, cfg.Dir = dir+"/boxes", dir+"/jobs"
-				}
-			})
+			m := newMachine(t, func(box *sandbox.Config, cfg *Config) { place(t, box, cfg) })
 			job := func(script string) outcome {
 				return m.run(inRanges(shell(script, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"), sampleFile(m, "source-rntuple")))
 			}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"example.org/tess/internal/data/rootfile"
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/trace"
@@ -18,6 +19,7 @@ import (
 
 // The view of a copy is a second copy, with a hole for its gap and its traps. The pilot does not answer its reads, so two others tell of them.
 // The tracer sees every call that reads. The kernel's cache shows which pages have been touched, through a memory map too, or with no tracer.
+// Where neither would tell, the range is not run.
 
 // stagedView is the view of an input, as a file in the sandbox.
 type stagedView struct {
@@ -41,13 +43,26 @@ func (in *staged) Show(ctx context.Context, i int, v *rootfile.View) (err error)
 	if err = in.link(&s.fetched, in.path(i)); err == nil {
 		s.sums, err = trace.SumsName(s.stamp.Path)
 	}
+	if err == nil {
+		err = in.watch(s)
+	}
 	if err != nil {
 		s.release()
 		return err
 	}
-	cached, err := s.stamp.Cached(v.Traps())
-	in.views[i], s.cacheTells = s, cached == 0 && err == nil
+	in.views[i] = s
 	return nil
+}
+
+// watch fails unless a call that reads a trap would be seen.
+func (in *staged) watch(s *stagedView) error {
+	cached, err := s.stamp.Cached(s.Traps())
+	s.cacheTells = cached == 0 && err == nil
+	if traced := in.box.Traces() && !in.Binding.GetProgram().RefusesTracing(); traced || s.cacheTells && s.stamp.CachesHole(s.Gap()) {
+		return nil
+	}
+	return HiddenError{fault.Blame("the program is not traced, and this machine's disk would not show it reading the file's other objects, such as %s, which only the first range may: "+
+		"give --stream or --stream=root, or --also-read '*' if no output adds any up", s.Hidden[0])}
 }
 
 // writeView reads all of the copy, in order, since that is how its sums are checked.

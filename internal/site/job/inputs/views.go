@@ -13,7 +13,7 @@ import (
 	"example.org/tess/internal/site/stream"
 )
 
-// HiddenError says that a range after the first has read one of its file's other objects. That is no fault of that one range.
+// HiddenError says that a range after the first has read one of its file's other objects, or could unseen. That is no fault of that one range.
 type HiddenError struct{ *fault.Failure }
 
 func (e HiddenError) Unwrap() error { return e.Failure }

@@ -32,6 +32,18 @@ func (s *Store) Hollow(ctx context.Context, filled, size int64, fill func(io.Wri
 	return it, err
 }
 
+// CachesHole reads a hole at an offset, and reports whether Cached then sees that. On tmpfs and ZFS it does not.
+func (s Stamp) CachesHole(offset int64) bool {
+	f, err := os.Open(s.Path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	_, readErr := f.ReadAt(make([]byte, 1), offset)
+	cached, err := s.Cached(offset)
+	return readErr == nil && err == nil && cached > 0
+}
+
 // Cached returns the middle of the first row of a file's pages, from an offset on, that the kernel has in memory. It is 0 if there is none.
 // A page of a hole is there only if it has been read, or one beside it.
 func (s Stamp) Cached(from int64) (int64, error) {
