@@ -186,6 +186,7 @@ func (*GetPathKeyRequest) Descriptor() ([]byte, []int) {
 type PathKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	Upgraded      bool                   `protobuf:"varint,5010,opt,name=upgraded,proto3" json:"upgraded,omitempty"` // no matchmaker is of release 0.8. Clients make this call anyway, to learn the grid's age.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +226,13 @@ func (x *PathKey) GetSecret() []byte {
 		return x.Secret
 	}
 	return nil
+}
+
+func (x *PathKey) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
@@ -3453,9 +3461,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x13\n" +
 	"\x11NoteBackupRequest\"\x14\n" +
 	"\x12NoteBackupResponse\"\x13\n" +
-	"\x11GetPathKeyRequest\"!\n" +
+	"\x11GetPathKeyRequest\">\n" +
 	"\aPathKey\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\fR\x06secret\"\x8b\x04\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1b\n" +
+	"\bupgraded\x18\x92' \x01(\bR\bupgraded\"\x8b\x04\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +

@@ -45,7 +45,7 @@ The first range gets the file itself, under another name than the view. A progra
 | A copy, read by calls | The tracer, which already checks each such read against its sums. |
 | A copy, mapped or with no tracer | The kernel's cache: the traps are a hole, and `mincore` shows that a page of it has been touched. |
 
-Each of the last two covers the other's blind spot. tmpfs keeps no page for a hole that is read, and no call shows a mapped read.
+Each of the last two covers the other's blind spot. tmpfs keeps no page for a hole that is read, and no call shows a mapped read. Where neither would tell, [the range is not run](bugs/5002-nothing-saw-a-hidden-read.md).
 
 A `TParameter` whose merge mode keeps one value is not hidden, since its writer has said that it is no sum. Nor is a `TProcessID`, which ROOT reads by itself. Text is hidden: a `TObjString` may hold a sum as JSON.
 The failure is the job's and not the range's, or `--skip-failed` would leave out every range but the first.
@@ -67,5 +67,4 @@ No work with `--entries` of release 0.8 is reused, since it may have counted twi
 ## What it misses
 
 - A program that takes a sum from a key's title, or keeps it in memory from the first range while it stays up, never reads the object again.
-- On a machine that forbids tracing and keeps inputs on tmpfs or ZFS, the reader gets an error, but a program that hides the error goes on.
 - `--slices`, where tess does not know what a file is.

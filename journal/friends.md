@@ -29,4 +29,4 @@ The first version took four CRC-64 sums over buffers that it grew, and one file'
 
 ## What it misses
 
-An RNTuple has no mark of threads, so one with no event numbers that a job wrote in another order passes by its provenance. Two samples with equal names, counts and event numbers pass if the archive shows no nearer path.
+A friend with no event numbers passes by its provenance if the program itself changed the order. ROOT's threads are seen, [in an RNTuple too](bugs/5001-threaded-rntuple-friend.md). Two samples with equal names, counts and event numbers pass if the archive shows no nearer path.

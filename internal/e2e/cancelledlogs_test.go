@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
@@ -45,5 +47,48 @@ echo 2; [ $TESS_ATTEMPT != 1 ] || { sleep 3; exit 1; }`
 	}
 	if _, said, code := g.Try("submit", "--input-task", task, "--glob", "stdout", "--wait", "--", "cat", "{input}"); code == 0 || !strings.Contains(said, "--save-signal") {
 		t.Errorf("a task over that log exits %d: %s", code, said)
+	}
+}
+
+// It prints 0 to 5999 and saves how far it is, while its pilot is killed three times. A run's log may overlap the next, but no file may.
+func TestEachRunOfAProgramWhosePilotIsKilledHasItsOwnLog(t *testing.T) {
+	t.Parallel()
+	const lines, program = 6000, `
+import os, signal, sys, time
+asked = []
+signal.signal(signal.SIGUSR1, lambda *_: asked.append(0)); signal.signal(signal.SIGTERM, lambda *_: asked.append(85))
+for i in range(int(open("state").read()) if os.path.exists("state") else 0, 6000):
+    if asked:
+        open("new", "w").write(str(i)); os.rename("new", "state")
+        if asked.pop(): sys.exit(85)
+    print(i, flush=True); time.sleep(0.003)`
+	g := gridtest.Start(t, gridtest.Small())
+	task := g.Run("submit", "--checkpoint", "state", "--save-signal", "USR1", "--save-every", "1s", "--discard-files", "--", "/usr/bin/python3", "-c", program)
+	for range 3 {
+		time.Sleep(5 * time.Second)
+		for _, pilot := range named(g, "pilot") {
+			g.Kill(pilot)
+			startNodes(t, g, pilot)
+		}
+	}
+	dir := t.TempDir()
+	g.Run("wait", task)
+	g.Run("get", task, dir)
+	files := must(filepath.Glob(dir + "/0/stdout/*"))
+	if t.Log(files); len(files) == 0 { // no save was resumed from
+		files = []string{dir + "/0/stdout"}
+	}
+	next := 0
+	for _, file := range files {
+		for i, line := range strings.Fields(string(must(os.ReadFile(file)))) {
+			n := must(strconv.Atoi(line))
+			if n > next || n < next && i > 0 {
+				t.Fatalf("%s has %d where %d is due", file, n, next)
+			}
+			next = n + 1
+		}
+	}
+	if next != lines {
+		t.Errorf("the logs end at %d", next)
 	}
 }

@@ -155,7 +155,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
 		t.info.Sparse = len(t.seal.GetAbsent()) > 0
-		if spec := t.info.GetSpec(); (spec.GetNoJobNumber() || spec.GetProgram().GetSeedsPerFile() > 0 || spec.ListsFriends()) && !svc.Known(queue.Ruled) {
+		if t.info.GetSpec().Past08() && !svc.Known(queue.Ruled) {
 			return earlier, frontend.ErrUpgrading
 		}
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {

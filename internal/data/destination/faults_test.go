@@ -165,9 +165,9 @@ func TestALateMoveLeavesTheManifest(t *testing.T) {
 		return false
 	})
 	f := folderAt(t, &api.Destination{Url: url})
-	for _, text := range []string{"manifest-1.json", "manifest-2.json", "manifest.json"} {
-		list := Small(text, []byte(text))
-		check(t, errors.Join(f.Put(t.Context(), list, true), f.Tidy(t.Context())))
+	names := []string{"manifest-1.json", "manifest-2.json", "manifest.json"}
+	for i, name := range names {
+		check(t, errors.Join(f.Put(t.Context(), Small(name, []byte(name)), true), f.Tidy(t.Context())))
 		mu.Lock()
 		all := sent
 		mu.Unlock()
@@ -177,7 +177,60 @@ func TestALateMoveLeavesTheManifest(t *testing.T) {
 			late.Header = r.Header
 			resp, err := http.DefaultClient.Do(late)
 			check(t, err)
-			check(t, errors.Join(resp.Body.Close(), f.Check(t.Context(), list.File)))
+			check(t, resp.Body.Close())
+			for _, name := range names[:i+1] {
+				holds(t, f, name, []byte(name))
+			}
 		}
 	}
+}
+
+// holdingBack keeps each request that could take a name away. It loses those while held is set.
+type holdingBack struct {
+	http.RoundTripper
+	held bool
+	sent []*http.Request
+}
+
+func (h *holdingBack) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Method == "MOVE" || req.Method == http.MethodDelete {
+		if h.sent = append(h.sent, req); h.held {
+			return nil, errors.New("it is still on its way")
+		}
+	}
+	return h.RoundTripper.RoundTrip(req)
+}
+
+// A store's MOVE is held up, so its part is still there. Another store writes a manifest of that name, and then all requests arrive.
+func keepsTheManifestFromLateRequests(t *testing.T, f *Folder) {
+	client := f.backend.(*webDAV).client
+	link := &holdingBack{RoundTripper: client.Transport, held: true}
+	client.Transport = link
+	if f.Put(t.Context(), Small("manifest.json", []byte("late")), true) == nil || len(link.sent) == 0 {
+		t.Fatal("no request was held up")
+	}
+	link.held = false
+	check(t, f.Put(t.Context(), Small("manifest.json", []byte("delivered")), true))
+	for range 2 { // before the parts are tidied away, and after
+		for _, late := range link.sent {
+			resp, err := link.RoundTripper.RoundTrip(late.Clone(t.Context()))
+			check(t, err)
+			check(t, resp.Body.Close())
+			holds(t, f, "manifest.json", []byte("delivered"))
+		}
+		check(t, f.Tidy(t.Context()))
+	}
+}
+
+func TestAMoveThatWasHeldUpLeavesTheManifest(t *testing.T) {
+	t.Parallel()
+	url, _ := davServer(t, func(http.ResponseWriter, *http.Request) bool { return false })
+	keepsTheManifestFromLateRequests(t, folderAt(t, &api.Destination{Url: url}))
+}
+
+func TestRealXRootDClusterKeepsTheManifestFromALateRequest(t *testing.T) {
+	t.Parallel()
+	f := folderAt(t, remotetest.XRootDCluster(t))
+	f.path = "skim"
+	keepsTheManifestFromLateRequests(t, f)
 }

@@ -206,7 +206,11 @@ func (m *machine) evict(b *api.Binding, cue string, notice time.Duration, move b
 func (o outcome) gives(want map[string]string) {
 	o.t.Helper()
 	got := maps.Clone(o.files)
-	maps.DeleteFunc(got, func(name, _ string) bool { _, wanted := want[name]; return !wanted && api.LogStream(name) != "" })
+	wanted := map[string]bool{"": true} // every output, and all files of a log of which one is named
+	for name := range want {
+		wanted[api.LogStream(name)] = true
+	}
+	maps.DeleteFunc(got, func(name, _ string) bool { return !wanted[api.LogStream(name)] })
 	if o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || !maps.Equal(got, want) {
 		o.t.Errorf("%v %s\n got %.300q\nwant %.300q", o.GetOutcome(), o.GetReason(), o.files, want)
 	}

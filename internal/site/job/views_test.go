@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -135,6 +136,25 @@ func TestALaterRangeThatCopiesItsWholeFileFails(t *testing.T) {
 			job(`cksum $1 >/dev/null; true`).ends(failed, "the program read Runs, or all of the file")
 		})
 	}
+}
+
+func TestALaterRangeHasItsViewInAnAttemptThatRanNoFirst(t *testing.T) {
+	const read, each = "entries 50 to 100: the program read Runs", api.EntrySteps
+	job := func(m *machine) *api.Binding {
+		return inRanges(shell(`[ $TESS_ATTEMPT$2 != 150 ] || [ -n "$PIECE" ] || { echo cue >&2; sleep 60; }; cksum $1 >/dev/null; true`, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"))
+	}
+	t.Run("after a reclaim", func(t *testing.T) {
+		m := newMachine(t)
+		b := job(m)
+		m.reclaim(b, "cue", 4*time.Second).ends(reclaimedOutcome, "reclaimed")
+		m.run(b).ends(failed, read)
+	})
+	t.Run("in a piece", func(t *testing.T) {
+		m := newMachine(t)
+		b := job(m)
+		b.Id.Piece, b.Piece, b.Program.Env = each/2, &api.Piece{EndStep: each, Steps: each}, map[string]string{"PIECE": "1"}
+		m.run(b).ends(failed, read)
+	})
 }
 
 func TestAFriendsOtherObjectsAreHiddenToo(t *testing.T) {

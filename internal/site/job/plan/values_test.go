@@ -21,9 +21,9 @@ func TestARangeHasOneSeedWhereverItsJobIsCut(t *testing.T) {
 			t.Fatalf("it has %d ranges", ranges)
 		}
 		seedOf, startOf := map[[2]int64]string{}, map[string][2]int64{}
-		for _, step := range rapid.SliceOfN(rapid.IntRange(0, 2*api.EntrySteps-1), 20, 20).Draw(t, "steps") {
+		for _, step := range rapid.SliceOfN(rapid.IntRange(0, 2*api.EntrySteps-1), 50, 50).Draw(t, "steps") {
 			c := Counted{Division: d, Base: step / api.EntrySteps * api.EntrySteps}
-			if d.First(step-c.Base) == d.Entries { // no range begins there
+			if each > 0 && d.First(step-c.Base) == d.Entries { // no range begins there, and no seed is set aside
 				continue
 			}
 			start, seed := [2]int64{int64(c.Base), d.First(step - c.Base)}, p.Own(step, c, nil)[0].Items[0]
