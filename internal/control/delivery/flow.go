@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,6 +39,7 @@ type flow struct {
 	user            string
 	url             string // these two are the destination's
 	stores          []string
+	sole            atomic.Bool // the folder may have only copies, even if this delivery drops none
 
 	taken    map[uint32]bool // jobs that are loads, are refused, or are done and not yet logged
 	loads    int
@@ -100,7 +102,7 @@ func (f *flow) order() (*api.DeliveryOrder, error) {
 		return nil, fmt.Errorf("%s has just been given a new url or other stores", f.GetDestination())
 	}
 	return &api.DeliveryOrder{
-		Destination: to, Folder: f.GetFolder(), SoleCopy: f.GetDropCopies(), Owner: results.Mark(f.GetTask(), f.p.Front.Node.Authority().Certificate),
+		Destination: to, Folder: f.GetFolder(), SoleCopy: f.sole.Load(), Owner: results.Mark(f.GetTask(), f.p.Front.Node.Authority().Certificate),
 	}, nil
 }
 
@@ -144,6 +146,8 @@ func (f *flow) read(r pebble.Reader) error {
 	if err != nil {
 		return err
 	}
+	asked := chain[0].Info.GetDelivery()
+	f.sole.Store(asked.GetDropCopies() && asked.To() == f.To())
 	f.user, f.ended, f.advance.Retries = s.GetUser(), queue.HasEnded(s), uint32(len(chain)-1)
 	switch left := int(s.GetCommitted()) - int(all[i].GetJobs()) - len(f.taken); {
 	case s.GetCommitted() > 0 && (!all[i].GetClaimed() || cmp.Or(all[i].GetUrl(), f.url) != f.url):

@@ -35,7 +35,8 @@ func (svc *Service) Verify(ctx context.Context, req *api.VerifyRequest) (*api.Ve
 			continue
 		}
 		if d.GetClosed() || req.GetAgain() || cmp.Or(d.GetUrl(), to.GetUrl()) != to.GetUrl() {
-			again := &queue.Delivery{Task: d.GetTask(), Destination: d.GetDestination(), Folder: d.GetFolder(), DropCopies: true, AllowEqualInputs: d.GetAllowEqualInputs()}
+			// It goes on dropping copies only if it has not been given up.
+			again := &queue.Delivery{Task: d.GetTask(), Destination: d.GetDestination(), Folder: d.GetFolder(), AllowEqualInputs: d.GetAllowEqualInputs()}
 			if _, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Export{Export: &queue.Export{Delivery: again}}}); err != nil {
 				return nil, err
 			}

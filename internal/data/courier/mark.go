@@ -7,10 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/destination"
 	"example.org/tess/internal/results"
 )
@@ -46,7 +48,7 @@ func (t *trip) checkFree(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := t.checkAbove(ctx); err != nil {
+	if err := t.checkAbove(ctx); err != nil && (!errors.Is(err, errNested) || !t.hadFolder(ctx)) {
 		return err
 	}
 	found, err := t.folder.Find(ctx, isShown)
@@ -82,6 +84,18 @@ func (t *trip) checkAbove(ctx context.Context) error {
 		})
 	}
 	return looks.Wait()
+}
+
+// hadFolder reports whether the folder was the task's at a former url. It then stays so, or its only copies could not follow a move.
+func (t *trip) hadFolder(ctx context.Context) bool {
+	return slices.ContainsFunc(t.node.Directory().Addresses(t.order.GetDestination().GetName(), t.node.Name), func(cfg *api.Destination) bool {
+		d, err := t.destination(cfg)
+		if err != nil {
+			return false
+		}
+		mark, err := readMark(ctx, d.In(t.order.GetFolder(), t.moved))
+		return err == nil && mark == t.order.GetOwner()
+	})
 }
 
 var errNested = errors.New("choose a folder beside that one")
