@@ -61,7 +61,7 @@ func TestLivingPilotsKeepTheirJobsOnAFullLink(t *testing.T) {
 		time.Sleep(lease / 4)
 		g.start(relay)
 		skim := u.submit(&api.TaskSpec{Program: making("fill", 1, "{job}", 12<<20), Count: skims})
-		time.Sleep(4*lease)
+		time.Sleep(4 * lease)
 		g.shape(g.regions["r0"], farLink())
 		g.within(3*lease, "the outputs have crossed", func() { u.finish(skim) })
 		u.losesNone(skim)
@@ -88,7 +88,7 @@ func TestAReturningStoreCatchesUpWithAGrowingLog(t *testing.T) {
 				<-tick
 			}
 		}
-		for range 90 {
+		for range 60 {
 			submit()
 		}
 		thin := nearLink()

@@ -194,11 +194,14 @@ func (f *fault) pauses() {
 	time.Sleep(f.length)
 }
 
-func (f *fault) reclaims() {
-	m := pick(f.Rand, f.all("pilot"))
+func (f *fault) reclaims() { f.loses(pick(f.Rand, f.all("pilot")), notice) }
+
+func (f *fault) loses(m *machine, notice time.Duration) {
 	defer f.takes(m)()
-	m.lent.LeaveBy(time.Now().Add(notice), "the machine is reclaimed")
-	time.Sleep(notice)
+	if notice > 0 {
+		m.lent.LeaveBy(time.Now().Add(notice), "the machine is reclaimed")
+		time.Sleep(notice)
+	}
 	f.kill(m)
 	f.restart(m)
 }

@@ -58,11 +58,13 @@ type grid struct {
 	desk     *simnet.Host
 	admin    *client.Client
 	settling turn.Lock
+	oneSave  bool // no fault excuses the loss of more
 
 	mu      sync.Mutex
 	history io.Writer
 	seen    map[string]int
 	given   map[uint64]bool // task ids
+	counted map[string]int  // the most lines that a job has had, by its tag
 }
 
 type links struct{ in, out simnet.Link }
@@ -83,7 +85,7 @@ type machine struct {
 }
 
 func newGrid(dir string, seed uint64, disks *simdisk.Disks, history io.Writer) *grid {
-	return &grid{dir: dir, seed: seed, disks: disks, history: history, named: map[string]*machine{}, regions: map[string]*links{}, seen: map[string]int{}, given: map[uint64]bool{}}
+	return &grid{dir: dir, seed: seed, disks: disks, history: history, named: map[string]*machine{}, regions: map[string]*links{}, seen: map[string]int{}, given: map[uint64]bool{}, counted: map[string]int{}}
 }
 
 // random returns one of the seed's independent sources.

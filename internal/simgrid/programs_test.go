@@ -142,7 +142,11 @@ func (p *program) fill(args []string) error {
 func (p *program) count(args []string) error {
 	check(os.MkdirAll(p.path("state"), 0o700))
 	done, _ := p.read([]string{"state/done"}) // there is none at first
-	for i := strings.Count(done, "\n"); ; i++ {
+	resumed := strings.Count(done, "\n")
+	if lost := (p.grid.reach(args[1], resumed) - resumed) * must(strconv.Atoi(args[0])); lost > saveEvery+saveEvery/4 && p.grid.oneSave {
+		p.grid.failf("%s goes on from line %d, and has lost %d s", args[1], resumed, lost)
+	}
+	for i := resumed; ; i++ {
 		if err := p.write("state/done", done); err != nil || strconv.Itoa(i) == args[2] {
 			return errors.Join(err, p.write("o", done))
 		} else if err := p.work(args[0]); err != nil {
@@ -151,8 +155,18 @@ func (p *program) count(args []string) error {
 		line := fmt.Sprintln(args[1], i)
 		done += line
 		fmt.Fprint(p.Stdout, line)
-		p.grid.see("lines counted")
+		p.grid.reach(args[1], i+1)
 	}
+}
+
+const saveEvery = 20 // seconds
+
+// reach notes a job's lines, and returns the most that it has had.
+func (g *grid) reach(tag string, lines int) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.counted[tag] = max(g.counted[tag], lines)
+	return g.counted[tag]
 }
 
 // whose SECONDS writes the number of its attempt.

@@ -19,9 +19,16 @@ func TestSeeds(t *testing.T) {
 		t.Fatal("TESS_SIM_SEEDS must be like 100-199:", err)
 	}
 	for seed := first; seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { simulate(t, seed, (*grid).weathersFaults) })
+		story := (*grid).weathersFaults
+		if seed%lastingEvery == 0 {
+			story = (*grid).getsRoundAFault
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { simulate(t, seed, story) })
 	}
 }
+
+// One seed in so many has a lasting fault, in place of many that pass.
+const lastingEvery = 4
 
 func each[T any](all []T, do func(T)) {
 	var working sync.WaitGroup
@@ -31,25 +38,30 @@ func each[T any](all []T, do func(T)) {
 	working.Wait()
 }
 
+// startUsers has each go through a story again and again, until finish is called.
+func (g *grid) startUsers() (users []*user, finish func()) {
+	var enough atomic.Bool
+	var working sync.WaitGroup
+	for i, story := range []func(*user){(*user).steps, (*user).saves, (*user).chains, (*user).delivers, (*user).meddles} {
+		u := g.newUser(fmt.Sprint("user", i))
+		users = append(users, u)
+		working.Go(func() {
+			for !enough.Load() {
+				story(u)
+			}
+		})
+	}
+	return users, func() {
+		enough.Store(true)
+		working.Wait()
+	}
+}
+
 func (g *grid) weathersFaults() {
 	r := g.random(0)
 	g.build(shape{matchmakers: pick(r, []int{3, 3, 5}), origins: 1 + r.IntN(2), regions: 2, stores: r.IntN(2), pilots: 2, slots: 4})
-	stories := map[*user]func(*user){}
-	var users []*user
-	for i, story := range []func(*user){(*user).steps, (*user).saves, (*user).chains, (*user).delivers, (*user).meddles} {
-		users = append(users, g.newUser(fmt.Sprint("user", i)))
-		stories[users[i]] = story
-	}
 	n := g.newNemesis()
-	var calm atomic.Bool
-	var working sync.WaitGroup
-	working.Go(func() {
-		each(users, func(u *user) {
-			for !calm.Load() {
-				stories[u](u)
-			}
-		})
-	})
+	users, finish := g.startUsers()
 	time.Sleep(time.Duration(r.Int64N(int64(lease / 2))))
 	g.settled(func() {
 		for _, m := range n.frail {
@@ -57,10 +69,9 @@ func (g *grid) weathersFaults() {
 		}
 	})
 	g.within(40*lease, "the faults end", func() { n.rage(4 * lease) })
-	calm.Store(true)
 	g.note("CALM")
 	ended := time.Now()
-	g.within(15*lease, "every job ends", working.Wait)
+	g.within(15*lease, "every job ends", finish)
 	time.Sleep(time.Until(ended.Add(2 * lease)))
 	users[0].keepsPace()
 

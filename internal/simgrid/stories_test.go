@@ -43,7 +43,7 @@ func (u *user) saves() {
 	const jobs, lines = 3, 40
 	tag, want := u.fresh("tag"), map[string]string{}
 	program := making("count", 3, tag+".{job}", lines)
-	program.Checkpoint, program.SaveEveryS = "state", 20
+	program.Checkpoint, program.SaveEveryS = "state", saveEvery
 	task := u.submit(&api.TaskSpec{Count: jobs, Program: program})
 	for i := range jobs * lines {
 		for _, file := range []string{"o", "stdout"} {

@@ -144,7 +144,8 @@ func (u *user) audit() {
 
 // within fails the run, and says where the jobs are, unless do returns in time.
 func (g *grid) within(limit time.Duration, what string, do func()) {
-	defer time.AfterFunc(limit, func() {
+	late := time.AfterFunc(limit, func() {
+		g.note("LATE: %s", what)
 		ctx, admin := context.Background(), g.admin.WithPatience(lease)
 		_, problems := g.check()
 		for status := range admin.ListTasks(ctx, true) {
@@ -158,8 +159,10 @@ func (g *grid) within(limit time.Duration, what string, do func()) {
 			}
 		}
 		g.failf("%v have not been enough until %s; %v", limit, what, problems)
-	}).Stop()
-	do()
+	})
+	if do(); !late.Stop() {
+		select {} // until that has had its say
+	}
 }
 
 // keepsPace checks that an idle grid commits short jobs at four fifths of what its slots allow, and loses none.
