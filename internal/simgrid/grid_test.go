@@ -213,7 +213,7 @@ func (g *grid) start(m *machine) {
 	run := func() error { return g.serve(ctx, m, host) }
 	if m.Role == localgrid.Pilot {
 		p := must(pilot.New(pilot.Config{
-			Invitation: g.invitation(m), Network: host, StandIn: g.newRunner, Dir: m.dir, Name: m.Name, Notice: notice, AnyUser: true, Unguarded: true, Unbarred: true,
+			Invitation: g.invitation(m), Network: host, StandIn: g.newRunner, Dir: m.dir, Name: m.Name, Host: m.Name, Notice: notice, AnyUser: true, Unguarded: true, Unbarred: true,
 			Lend: &api.Resources{Cores: uint32(g.slots), MemoryBytes: int64(g.slots) << 35, DiskBytes: int64(g.slots) << 34},
 		}))
 		m.lent, run = p, func() error { defer p.Close(); return p.Run(ctx) }

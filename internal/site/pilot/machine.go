@@ -87,7 +87,7 @@ func (p *Pilot) inspect() error {
 	if err != nil {
 		return err
 	}
-	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true, Version: api.Version(), PerHour: cfg.PerHour}
+	p.machine = &api.Machine{Host: cmp.Or(cfg.Host, host), Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true, Version: api.Version(), PerHour: cfg.PerHour}
 	if why := p.boxes.Isolation(); why != nil {
 		p.machine.Unisolated, p.machine.OneUser = true, cfg.FallbackUser != "" && !cfg.AnyUser
 		p.log.Warn("jobs are not isolated on this machine", "why", why)

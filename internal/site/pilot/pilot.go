@@ -39,6 +39,7 @@ type Config struct {
 	// Dir is where the pilot works. It makes a folder of its own there, and removes that when it leaves.
 	Dir  string
 	Name string
+	Host string // the machine's name, if not the one that it gives itself
 	// Lend is what jobs may use. Zero fields are taken from the machine.
 	Lend        *api.Resources
 	GPUs        string // how many to lend; see gpu.Find
