@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -71,11 +72,14 @@ func (n *nemesis) rage(length time.Duration) {
 	names := slices.Sorted(maps.Keys(all))
 	r.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	names, gap := names[:3+r.IntN(len(names)-2)], time.Duration(5+r.IntN(20))*time.Second
+	if only := os.Getenv("TESS_SIM_FAULTS"); only != "" {
+		names = strings.Split(only, ",")
+	}
 	var raging sync.WaitGroup
 	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Duration(r.ExpFloat64() * float64(gap))) {
 		f := &fault{nemesis: n, Rand: rand.New(rand.NewPCG(r.Uint64(), 0)), kind: pick(r, names)}
 		f.length = time.Duration(r.Int64N(int64(pick(r, []time.Duration{lease / 20, lease / 2, lease * 5 / 2}))))
-		if f.kind == "restore" { // which would otherwise leave little time with a leader
+		if f.kind == "restore" && len(names) > 1 { // which would otherwise leave little time with a leader
 			names = slices.DeleteFunc(names, func(name string) bool { return name == f.kind })
 		}
 		raging.Go(func() { all[f.kind](f) })

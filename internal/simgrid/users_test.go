@@ -2,6 +2,7 @@ package simgrid
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -92,7 +93,9 @@ func (u *user) jobs(task uint64) (jobs []*api.Job) {
 // finish waits for a task whose program never fails.
 func (u *user) finish(task uint64) []*api.Job {
 	status, err := u.Wait(u.ctx, task, nil)
-	u.did(err, "task %d is %s", task, status.GetState())
+	if !errors.Is(err, client.ErrIncomplete) { // of which its jobs tell more
+		u.did(err, "task %d is %s", task, status.GetState())
+	}
 	jobs := u.jobs(task)
 	for _, job := range jobs {
 		if err := promisetest.CommittedOnce(job); err != nil {
