@@ -12,6 +12,10 @@ func Place(site, host, pilot string) spec.Place {
 	return spec.Place{Host: site + "/" + host, Pilot: pilot}
 }
 
+// lossesToShun is how often a piece is lost on one host before it keeps away. A loss is no machine's fault, but one whose pilot
+// starts and dies again and again always has free slots, and would otherwise use up all the losses that a job may have.
+const lossesToShun = 5
+
 // Steer tells the scheduler what follows from the past for u's next attempt, which its ID names.
 func (p *Past) Steer(u *spec.Job) {
 	var misses []spec.Place
@@ -30,8 +34,15 @@ func (p *Past) Steer(u *spec.Job) {
 		}
 		raised = raised || late
 	}
+	losses := map[string]int{}
 	for _, a := range p.Own {
 		r := ruleOf(a)
+		if CauseOf(a) == api.Cause_CAUSE_LOST {
+			at := Place(a.GetSite(), a.GetHost(), a.GetPilot())
+			if losses[at.Host]++; losses[at.Host] == lossesToShun {
+				u.Avoid = append(u.Avoid, at)
+			}
+		}
 		if r.outcome == api.Outcome_OUTCOME_STOPPED {
 			u.Preempted++
 			if r.place == missed { // no region is told to fetch software, so only trying shows which can
