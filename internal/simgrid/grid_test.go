@@ -58,7 +58,8 @@ type grid struct {
 	desk     *simnet.Host
 	admin    *client.Client
 	settling turn.Lock
-	oneSave  bool // no fault excuses the loss of more
+	listing  turn.Lock // read while a dataset is added
+	oneSave  bool      // no fault excuses the loss of more
 
 	mu      sync.Mutex
 	history io.Writer

@@ -49,7 +49,9 @@ func lastingFaults() map[string]func(*fault) {
 		"a relay cut from the centre":      part(one("relay"), in("")),
 		"a death": func(f *fault) {
 			m := f.victim()
-			f.takes(m)
+			if f.takes(m); m.Role == "origin" {
+				f.listing.Lock()
+			}
 			f.kill(m)
 			m.host.PowerOff()
 		},

@@ -15,27 +15,37 @@ import (
 
 // steps: each input and slice of a new dataset counts once and in order, in the merged output and in the log.
 func (u *user) steps() {
-	const files, perJob, slices = 4, 2, 4
-	name, want := u.fresh("events"), map[string]string{}
-	check(os.Mkdir(u.path("archive", name), 0o700))
-	for i := range files {
-		data := noise(fmt.Sprint(name, i), 1+u.rand.IntN(1<<20))
-		check(os.WriteFile(u.path("archive", name, fmt.Sprint(i)), []byte(data), 0o600))
+	const perJob, slices = 2, 4
+	u.addDataset()
+	tag, want := u.fresh("tag"), map[string]string{}
+	for i, data := range u.files {
 		for slice := range slices {
 			for _, file := range []string{"o", "stdout"} {
-				want[fmt.Sprint(i/perJob, "/", file)] += sumLine(fmt.Sprint(name, ".", slice), data)
+				want[fmt.Sprint(i/perJob, "/", file)] += sumLine(fmt.Sprint(tag, ".", slice), data)
 			}
 		}
 	}
-	u.stores("add "+name, func() error {
-		_, err := u.AddDataset(u.ctx, name, name+"/")
-		return err
-	})
-	program := making("sum", 2+u.rand.IntN(20), name+".{slice}", "{input}")
+	program := making("sum", 2+u.rand.IntN(20), tag+".{slice}", "{input}")
 	program.Slices, program.Merge = slices, []string{"join", "{output}", "{parts}"}
-	task := u.submit(&api.TaskSpec{Datasets: []string{name}, FilesPerJob: perJob, Program: program})
+	task := u.submit(&api.TaskSpec{Datasets: []string{u.dataset}, FilesPerJob: perJob, Program: program})
 	u.finish(task)
 	u.expect(task, want)
+}
+
+// addDataset keeps the last one once an origin is gone for good, since a folder is listed by every origin.
+func (u *user) addDataset() {
+	if !u.listing.TryRLock() {
+		return
+	}
+	defer u.listing.RUnlock()
+	u.dataset, u.files = u.fresh("events"), nil
+	check(os.Mkdir(u.path("archive", u.dataset), 0o700))
+	for i := range 4 {
+		u.files = append(u.files, noise(fmt.Sprint(u.dataset, i), 1+u.rand.IntN(1<<20)))
+		check(os.WriteFile(u.path("archive", u.dataset, fmt.Sprint(i)), []byte(u.files[i]), 0o600))
+	}
+	_, err := u.AddDataset(u.ctx, u.dataset, u.dataset+"/")
+	u.did(err, "add %s", u.dataset)
 }
 
 // saves: a program that saves its own state does each piece of work once.

@@ -24,6 +24,9 @@ type user struct {
 	rand   *rand.Rand
 	serial int
 
+	dataset string   // the newest
+	files   []string // its bytes
+
 	tasks map[uint64]map[string]string // acknowledged, and not removed: the files that get must give, once those are known
 }
 
