@@ -154,9 +154,12 @@ func (g *grid) within(limit time.Duration, what string, do func()) {
 		g.note("LATE: %s", what)
 		ctx, admin := context.Background(), g.admin.WithPatience(lease)
 		_, problems := g.check()
-		for status := range admin.ListTasks(ctx, true) {
-			for job := range admin.Jobs(ctx, status.GetTask(), "") {
-				if state := job.GetState(); state != client.Committed && state != client.Cancelled {
+		for status, err := range admin.ListTasks(ctx, true) {
+			if err != nil {
+				break
+			}
+			for job, err := range admin.Jobs(ctx, status.GetTask(), "") {
+				if state := job.GetState(); err == nil && state != client.Committed && state != client.Cancelled {
 					g.note("job %d.%d is %.3000v", status.GetTask(), job.GetJob(), job.Job)
 				}
 			}

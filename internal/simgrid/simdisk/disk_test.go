@@ -6,17 +6,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
+	"syscall"
 	"testing"
 
 	"example.org/tess/internal/platform/durable"
 )
 
-var intercept = sync.OnceValues(Intercept)
-
 // outcomes lists what a file holds after each of many cuts, which follow write or come during its sync of this number.
-func outcomes(t *testing.T, syncs int, write func(path string) error) []string {
-	disks, err := intercept()
+func outcomes(t *testing.T, disks *Disks, syncs int, write func(path string) error) []string {
+	var err error
 	seen := map[string]bool{}
 	for seed := uint64(0); seed < 200 && err == nil; seed++ {
 		dir, cuts := t.TempDir(), 0
@@ -38,6 +36,12 @@ func outcomes(t *testing.T, syncs int, write func(path string) error) []string {
 }
 
 func TestOnlyWhatWasSyncedIsSureToStay(t *testing.T) {
+	disks, err := Intercept()
+	if errors.Is(err, syscall.EBUSY) {
+		t.Skip("it has run in this process already")
+	} else if err != nil {
+		t.Fatal(err)
+	}
 	replace := func(path string) error { return durable.WriteFile(path, []byte("xy"), 0o600) }
 	for name, c := range map[string]struct {
 		syncs int
@@ -52,7 +56,7 @@ func TestOnlyWhatWasSyncedIsSureToStay(t *testing.T) {
 			return errors.Join(os.WriteFile(path+"~", []byte("xy"), 0o600), durable.Rename(path+"~", path))
 		}, []string{"", "x", "xy"}},
 	} {
-		if got := outcomes(t, c.syncs, c.write); !slices.Equal(got, c.want) {
+		if got := outcomes(t, disks, c.syncs, c.write); !slices.Equal(got, c.want) {
 			t.Errorf("%s left %q, not %q", name, got, c.want)
 		}
 	}
