@@ -11,6 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/node"
 )
 
 const nothingLost = "nothing that anybody was told is lost"
@@ -155,6 +156,29 @@ func TestARestoreRefusesUntilEachStoreWhoseLogItLacksIsDeclaredLost(t *testing.T
 	both := strings.Join(stores[:2], ",")
 	refuses(t, g, "--without "+both, restoreInto(g, "b")...)
 	if _, said, code := g.Try(restoreInto(g, "b", "--without", both)...); code != 0 || strings.Contains(said, nothingLost) {
+		t.Errorf("it exits %d: %s", code, said)
+	}
+}
+
+// One store hears of the change in the directory, and its copy of the log stays as it was.
+func TestARestoreSaysThatTheStoresLackAnAdminsChange(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	stores := named(g, "store")
+	for _, name := range stores {
+		g.Kill(name)
+	}
+	dir, earlier := g.Process(stores[0]).Dir, t.TempDir()
+	must(0, os.CopyFS(earlier, os.DirFS(filepath.Join(dir, tail.Folder))))
+	startNodes(t, g, stores[0])
+	g.Run("admin", "ban", "bob")
+	g.Eventually("that store knows of it", func() bool { return len(node.SavedDirectory(dir).GetBanned()) > 0 })
+	g.Kill(stores[0])
+	must(0, os.RemoveAll(filepath.Join(dir, tail.Folder)))
+	must(0, os.CopyFS(filepath.Join(dir, tail.Folder), os.DirFS(earlier)))
+	wipe(t, g, named(g, "matchmaker")...)
+	startNodes(t, g, stores...)
+	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "Repeat any admin's command") {
 		t.Errorf("it exits %d: %s", code, said)
 	}
 }

@@ -2,6 +2,7 @@ package logtail
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -122,6 +123,10 @@ func (w *world) run() {
 	for _, s := range w.stores {
 		s.down = false
 	}
+	own := w.rand // the check draws nothing from the seed's own numbers
+	w.rand = rand.New(rand.NewPCG(w.serial, 0))
+	w.restore(nil)
+	w.rand = own
 	last := w.restoreGiven(len(w.stores), nil)
 	w.groups = []*group{last}
 	for range 100_000 {

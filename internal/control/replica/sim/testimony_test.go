@@ -81,6 +81,49 @@ func TestThreeOfFiveElectALeaderThoughTwoHaveLongBeenAway(t *testing.T) {
 	})
 }
 
+// The leader's site loses its link to one site, and fails later. The other three can talk all along, or from well before the failure.
+func TestASiteThatFailsALinkAtATimeNeedsNoOperator(t *testing.T) {
+	for _, cutFirst := range []bool{false, true} {
+		eachStoryWithStores(t, 5, func(w *world) {
+			w.awaitWhole()
+			all := slices.Concat(w.members[w.leader().number:], w.members[:w.leader().number])
+			if cutFirst {
+				w.loseSite()
+				w.regroup()
+			}
+			for _, m := range all[:2] {
+				for _, far := range all[3:] {
+					w.sever(m.number, far.number, time.Hour)
+					w.sever(far.number, m.number, time.Hour)
+				}
+			}
+			w.runFor(22 * time.Second)
+			w.submitOne()
+			all[0].stop(false)
+			all[1].stop(false)
+			w.submitOne()
+		})
+	}
+}
+
+// The leader's folder is started at a new address, beside the others that stay. The old process leads the two that were away, who would confirm its reads.
+func TestAMemberThatHasMovedWaitsForThoseThatAreAway(t *testing.T) {
+	eachStoryWithStores(t, 5, func(w *world) {
+		stay, gone := w.loseSite()
+		old := stay[0]
+		twin := &member{world: w, number: 5, name: old.name, address: old.name + "@5", fs: old.image(), twice: true}
+		w.copies = append(w.copies, twin)
+		w.regroup(old, gone[0], gone[1])
+		twin.start()
+		w.runFor(10 * time.Second)
+		if twin.life.core.Status().Waiting == "" {
+			violate("%s takes part at two addresses", old.name)
+		}
+		twin.stop(true)
+		restartAll(stay[1:]) // which forget its claim
+	})
+}
+
 // forgetOne has two of five commit an entry with the leader alone, and forget it. The four then run without the leader.
 func (w *world) forgetOne(commit func(leader *member)) (holder *member) {
 	stay, gone := w.loseSite()
