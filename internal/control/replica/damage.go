@@ -114,12 +114,20 @@ func (r *Replica) setAside() (folders []string, largest int64) {
 		files, _ := r.fs.List(folder)
 		for _, file := range files {
 			if info, err := r.fs.Stat(r.fs.PathJoin(folder, file)); err == nil {
-				size += info.Size()
+				size += roomOf(info)
 			}
 		}
 		folders, largest = append(folders, folder), max(largest, size)
 	}
 	return folders, largest
+}
+
+// roomOf counts what is reserved past a file's end too, which for a small state is most of it.
+func roomOf(info vfs.FileInfo) int64 {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return stat.Blocks * 512
+	}
+	return info.Size()
 }
 
 // spared reports whether some member says that a majority has its state without this one.

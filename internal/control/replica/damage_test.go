@@ -197,6 +197,20 @@ func TestADamagedStateGivesWayToItsReplacementOnASmallDisk(t *testing.T) {
 	g.awaitVoters(3)
 }
 
+// Pebble reserves some 35 MB for each write-ahead log, which the file's size does not show.
+func TestADamagedStateIsMeasuredByTheRoomThatItTakes(t *testing.T) {
+	const reserved = 1 << 20
+	r := &Replica{cfg: Config{Dir: filepath.Join(t.TempDir(), "replica")}, fs: vfs.Default}
+	aside := r.cfg.Dir + asideMark + "once"
+	check(t, os.Mkdir(aside, 0o700))
+	log, err := r.fs.Create(filepath.Join(aside, "000001.log"), vfs.WriteCategoryUnspecified)
+	check(t, err)
+	check(t, errors.Join(log.Preallocate(0, reserved), log.Close()))
+	if _, largest := r.setAside(); largest < reserved {
+		t.Errorf("it counts as %d bytes", largest)
+	}
+}
+
 type poisoned struct {
 	*journal
 	slip func() error
