@@ -70,7 +70,7 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 		return []*api.NodeState{store, store}
 	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {
 		return slices.Repeat([]receipts.Verdict{receipts.Verdict(g.copies.Load())}, len(outputs))
-	}, Kept: func(context.Context) error {
+	}, Unkept: g.unkept.Load, Kept: func(context.Context) error {
 		if g.unkept.Load() {
 			return context.DeadlineExceeded
 		}

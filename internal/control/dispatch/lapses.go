@@ -68,7 +68,7 @@ func (l *lapses) problems(g *generation, regions []*api.RegionState) (texts []st
 	}
 	for _, region := range regions {
 		name := region.GetName()
-		if n := unseen[name]; n > 0 {
+		if n := unseen[name]; n > 0 && (g.Unkept == nil || !g.Unkept()) { // or they wait for the stores, and the check says that
 			texts = append(texts, fmt.Sprintf("%d jobs that were bound in region %s over %s ago have not reached their pilots; check the link between its relays and the matchmakers", n, name, human(g.lease())))
 		}
 		if n := lived[name]; n > 0 && n*pilotsPerLapse >= int(region.GetPilots()) {

@@ -115,6 +115,10 @@ func TestBindingsThatDoNotArriveAreAProblem(t *testing.T) {
 	g.submit(1)
 	unseen := func() bool { return strings.Contains(g.problems(), "1 jobs that were bound in region r0") }
 	p.until("the problem shows", nil, func(*api.SyncResponse) bool { return unseen() })
+	if g.unkept.Store(true); unseen() {
+		t.Error("it blames the link while the stores hold every binding back")
+	}
+	g.unkept.Store(false)
 	limit.Store(1 << 20)
 	p.until("it is over", holding(p.take()), func(*api.SyncResponse) bool { return !unseen() })
 }
