@@ -68,7 +68,7 @@ It costs far less at 1,000 scaled slots, where 9 s stand for 18 minutes and not 
 | `real-night` | 3 | 3.80 | −6.0% ± 1.3 | 6.0% | −5.7% ± 3.5 |
 | With `--assume free-archives` | 10 | 1.83 | −4.0% ± 2.3 | 5.7% | −1.2% ± 1.4 |
 
-None broke a promise, and all thirteen warned that other work had saturated the machine, for 26 to 72% of the time. So these neither meet nor refute the aim of 5%. One more that had finished, after the others were stopped, was not compared.
+None broke a promise, and all thirteen warned that other work had saturated the machine, for 26 to 72% of the time. So these neither meet nor refute the aim of 5%. An eleventh with free archives also broke none, and was not compared.
 
 ## What the model still leaves out
 
