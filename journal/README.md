@@ -190,6 +190,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [An independent check of the promises about outputs](promises-outputs.md)
 - [An independent check of cuts, outages, demotion, slow servers and the upgrade](cuts-check.md)
 - [An independent check of a whole analysis](analysis-check.md)
+- [The real night](real-night.md)
+- [Why real spreads of job lengths cost a sixth of the bound](real-spreads.md)
 
 ## The code
 
