@@ -203,7 +203,7 @@ func (ss *sites) pilotStates(s *site, factory string) *api.OfferResponse {
 		resp.Left, resp.SentBytes = slices.Sorted(maps.Keys(f.left)), maps.Clone(f.left)
 	}
 	for _, p := range s.pilots {
-		if !madeBy(factory, p.name) {
+		if !madeBy(factory, p.name) || p.tooOld {
 			continue
 		}
 		if p.gone(ss.generation) {
@@ -224,7 +224,7 @@ func (ss *sites) pilotStates(s *site, factory string) *api.OfferResponse {
 func (s *site) forget(p *pilot) {
 	delete(s.pilots, p.name)
 	for name, f := range s.factories {
-		if madeBy(name, p.name) {
+		if madeBy(name, p.name) && !p.tooOld {
 			f.left[p.name] = p.request.GetSentBytes()
 		}
 	}

@@ -24,6 +24,7 @@ type pilot struct {
 	expired      bool
 	enrolled     bool // the scheduler gives it work
 	dismissed    bool // it is to leave once its attempts have ended
+	tooOld       bool // to its factory it has never joined, so that the site pauses
 	congested    bool // as the scheduler has been told
 	region, name string
 
@@ -328,7 +329,7 @@ func (r *reconciler) enrol(p *pilot) {
 		p.dismissed = true
 	}
 	if !p.dismissed && !p.enrolled && !slices.Contains(req.GetMachine().GetTags(), api.MendedTag) { // as every pilot of release 0.8 has
-		p.dismissed = true
+		p.dismissed, p.tooOld = true, true
 		r.health.Complain(&p.health, api.TooOld("pilot "+p.name).Error(), orphanLeases*r.lease())
 	}
 	p.dismissed = r.sites.overdraws(p) || p.dismissed

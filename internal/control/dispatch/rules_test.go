@@ -7,6 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/auth"
 )
 
 func TestAnOldTaskWhoseMeaningIsUnknownIsHeldUntilItsOwnerChooses(t *testing.T) {
@@ -42,5 +43,24 @@ func TestAPilotFromBeforeRelease08IsDismissedAndNamed(t *testing.T) {
 	state, err := g.Live(t.Context())
 	if err != nil || !g.job(task).Waiting || !strings.Contains(state.GetSites()[0].GetProblem(), "pilot old is of a release before 0.8.0") {
 		t.Errorf("the job is %s, and the sites are %v: %v", g.job(task).State, state.GetSites(), err)
+	}
+}
+
+// A factory pauses only for pilots that never join.
+func TestAPilotThatIsTooOldHasNotJoinedForItsFactory(t *testing.T) {
+	g := start(t, nil)
+	joined := func() []string {
+		answer := must(g.Offer(auth.WithCaller(t.Context(), &api.Claims{Site: "s0"}), &api.OfferRequest{
+			Factory: "f", Lendable: 1, CycleS: 60, Machine: &api.Machine{Total: &api.Resources{Cores: 1}}}))
+		return slices.Concat(answer.GetConnected(), answer.GetLeft())
+	}
+	joined()
+	old := g.pilot("f-old")
+	old.tags = []string{api.EntriesTag, api.PacksTag, api.SafeguardsTag, api.NightsTag}
+	old.until("it is dismissed", &api.SyncRequest{}, (*api.SyncResponse).GetDismissed)
+	g.submit(1)
+	g.pilot("f-new").take()
+	if got := joined(); !slices.Equal(got, []string{"f-new"}) {
+		t.Errorf("the factory is told that %v have joined", got)
 	}
 }
