@@ -8,6 +8,7 @@ package queue
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,8 @@ const (
 
 // A Queue is the machine.
 type Queue struct {
+	seedsAwaited atomic.Bool // see SeedsAwaited. It is no part of the state.
+
 	mu       sync.Mutex
 	counters *Counters
 	open     map[uint64]*task

@@ -61,11 +61,15 @@ func (s *step) checkSeeds(user string, seal *Seal) error {
 	case count > seedBurst:
 		return record.Refuse(record.ErrInvalid, "the task needs %d seeds, and one may have %d: split it, or %s", count, seedBurst, fewer)
 	case count > a.spare(s.age):
+		s.seedsAwaited.Store(true)
 		wait := time.Duration(count-a.spare(s.age)) * msPerSeed * time.Millisecond
 		return record.Refuse(record.ErrFull, "the task needs %d seeds, which %s will have in %s", count, user, wait.Truncate(time.Second)+time.Second)
 	}
 	return nil
 }
+
+// SeedsAwaited reports whether a task has had to wait for seeds since the last call. Those come with the queue's age, which only a sweep moves.
+func (q *Queue) SeedsAwaited() bool { return q.seedsAwaited.Swap(false) }
 
 func (s *step) giveSeeds(info *Info, seal *Seal) {
 	count := seal.GetSeeds()

@@ -63,6 +63,9 @@ func TestAUserWhoHasHadEverySeedIsRefusedAlone(t *testing.T) {
 		if _, err := m.seeded("ada", 1); next == 0 && !errors.Is(err, record.ErrFull) {
 			t.Fatalf("one more than a burst gives %v", err)
 		}
+		if next == 0 && (!m.q.SeedsAwaited() || m.q.SeedsAwaited()) {
+			t.Fatal("the leader is not told, once, to move the age on")
+		}
 		m.pass(seedRestMs * time.Millisecond)
 	}
 	if _, err := m.seeded("ada", 1); !errors.Is(err, record.ErrInvalid) {

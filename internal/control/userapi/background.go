@@ -48,7 +48,7 @@ func (svc *Service) runTimers(ctx context.Context) {
 			return
 		}
 		maxWait := api.Duration(svc.settings().GetMaxWaitS())
-		if elapsed := time.Since(swept); elapsed >= min(maxWait/20, sweepEvery) || elapsed >= svc.Directory().Lease()/12 && svc.delivery.Expiring() {
+		if elapsed := time.Since(swept); elapsed >= min(maxWait/20, sweepEvery) || elapsed >= svc.Directory().Lease()/12 && (svc.delivery.Expiring() || svc.Queue.SeedsAwaited()) {
 			swept = time.Now()
 			// A leader that was frozen does not count that time either.
 			svc.front.Note(ctx, "run the queue's timers", svc.sweep(ctx, maxWait, min(elapsed, 2*sweepEvery)))

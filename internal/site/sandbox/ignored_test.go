@@ -113,3 +113,26 @@ func TestAnUntracedI386ProgramIsRefusedOnlyASendThatMayBeARepeat(t *testing.T) {
 		}
 	}
 }
+
+// Bug 5014. The reader starts late, so signals come while each call waits with a part of the file sent.
+func TestAFileIsSentWholeThroughIgnoredSignals(t *testing.T) {
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	out := saidByPython(t, c, `
+import fcntl, os, signal, socket, threading
+size = 1 << 20
+with open("file", "wb") as f: f.write(bytes(size))
+ours, theirs = socket.socketpair(); ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 14)
+r, w = os.pipe(); fcntl.fcntl(w, fcntl.F_SETPIPE_SZ, size); os.write(w, bytes(size))
+def drain():
+    for _ in range(size >> 12): theirs.recv(1 << 12, socket.MSG_WAITALL)
+signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+for send in lambda: os.sendfile(ours.fileno(), os.open("file", os.O_RDONLY), 0, size), lambda: os.splice(r, ours.fileno(), size):
+    later = threading.Timer(0.2, drain); later.daemon = True; later.start()
+    if (sent := send()) == size: later.join()
+    print(sent, end=",")
+print(signal.pthread_sigmask(signal.SIG_BLOCK, []))`)
+	if out != "1048576,1048576,set()" {
+		t.Error(out)
+	}
+}

@@ -130,6 +130,17 @@ func (th *thread) mute() {
 	}
 }
 
+// mutesForSocket is for a call that moves bytes from file to file, and so has no buffer from which the tracer could finish it.
+// Only a socket, in the given argument, waits until it has taken them all.
+func mutesForSocket(arg int) func(*tracer, *thread) bool {
+	return func(_ *tracer, th *thread) bool {
+		if th.unmuted == nil && strings.HasPrefix(th.file(th.int(arg)), "socket:") && th.blocks(th.int(arg)) {
+			th.mute()
+		}
+		return true
+	}
+}
+
 func (th *thread) unmute() {
 	if th.unmuted != nil {
 		_ = fetch(unix.PTRACE_SETSIGMASK, th.id, unsafe.Sizeof(*th.unmuted), th.unmuted) // likewise
