@@ -85,6 +85,7 @@ type join struct {
 	empty   bool
 	knows   *Membership // nil from release 0.5
 	expires uint64
+	proof   uint64 // as of a removal, once one is due
 }
 
 type removal struct {
@@ -96,7 +97,11 @@ type removal struct {
 
 func (c *Core) noteJoin(env *Envelope) {
 	if id := env.GetProbe().Join; id != 0 && c.leader != nil {
-		c.leader.joins[env.Name] = join{id, env.From, env.Address, env.Group == 0, env.GetProbe().Membership, c.ticks + ElectionTicks/4}
+		j := join{id, env.From, env.Address, env.Group == 0, env.GetProbe().Membership, c.ticks + ElectionTicks/4, 0}
+		if earlier := c.leader.joins[env.Name]; earlier.id == id {
+			j.proof = earlier.proof
+		}
+		c.leader.joins[env.Name] = j
 	}
 }
 
@@ -207,8 +212,15 @@ func (c *Core) admitOne() bool {
 			delete(joins, name) // it may be the old copy of a member that has moved, and will wait when it learns that
 		case !j.empty && j.address != old.Address && j.was != old.Id && !c.longSilent(old.Id):
 			// An old copy must not evict a member that is away for a moment.
-		case !c.active(old.Id) && c.canRemove(old, 0):
+		case c.active(old.Id) || !c.canRemove(old, j.proof):
 			// A second process with the name of a working member must not evict it.
+		case j.proof == 0 && old.Voter:
+			// One that has just died is still active. A removal that only it could help to commit would stop the rest for good.
+			if c.node.Propose(nil) == nil {
+				j.proof = c.log.lastIndex() + 1
+				joins[name] = j
+			}
+		default:
 			return c.change(pb.ConfChangeRemoveNode, old, members.with(name, nil))
 		}
 	}
