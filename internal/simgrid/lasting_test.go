@@ -35,7 +35,33 @@ func lastingFaults() map[string]func(*fault) {
 	leader := func(f *fault) []*machine {
 		return []*machine{f.named[must(f.admin.Overview.Grid(context.Background(), new(api.GridRequest))).GetLeader()]}
 	}
+	narrow := func(which func(*fault) []*machine) func(*fault) {
+		return func(f *fault) {
+			m := which(f)[0]
+			f.says("%s", m.Name)
+			f.net.Change(func() { m.out.Narrow = true })
+		}
+	}
 	return map[string]func(*fault){
+		"a leader that loses large packets": narrow(leader),
+		"a cache that loses large packets":  narrow(one("cache")),
+		"a pilot left with a lone store": func(f *fault) {
+			stores := f.all("store")
+			part(func(*fault) []*machine { return []*machine{stores[0], pick(f.Rand, f.all("pilot"))} }, func(*fault) []*machine { return stores[1:] })(f)
+		},
+		"thin connections that break": func(f *fault) {
+			f.says("every pilot")
+			thin := farLink()
+			thin.Rate = 1e6
+			for _, region := range f.regions {
+				f.shape(region, thin)
+			}
+			for range time.Tick(5 * time.Second) {
+				for _, m := range f.all("pilot") {
+					f.net.Reset(m.ip)
+				}
+			}
+		},
 		"a store cut from the matchmakers": part(one("store"), all("matchmaker")),
 		"a leader cut from the stores":     part(leader, all("store")),
 		"a leader cut from the origins":    part(leader, all("origin")),
@@ -91,6 +117,10 @@ func (g *grid) getsRoundAFault() {
 			f.loses(m, pick(r, []time.Duration{0, notice}))
 		}
 	}
-	g.within(30*lease, "every job ends", finish)
+	patience := 10 * lease
+	if kind == "regions cut apart" || kind == "a pilot cut from the caches" { // a merge waits five leases for its parts, several times
+		patience *= 3
+	}
+	g.within(patience, "every job ends", finish)
 	g.within(10*lease, "all outputs have been read again", func() { each(users, (*user).audit) })
 }

@@ -19,10 +19,11 @@ import (
 
 // A Link carries packets one way. Once it is in use, change it only within Net.Change.
 type Link struct {
-	Rate  float64 // bytes a second; 0 is no limit
-	Delay time.Duration
-	Queue time.Duration // the longest wait for the link, past which packets are dropped; 0 is no limit
-	Loss  float64       // the share of packets that are lost besides
+	Rate   float64 // bytes a second; 0 is no limit
+	Delay  time.Duration
+	Queue  time.Duration // the longest wait for the link, past which packets are dropped; 0 is no limit
+	Loss   float64       // the share of packets that are lost besides
+	Narrow bool          // it drops all that are of full size, as a wrong MTU does
 
 	Carried int64 // bytes so far
 	free    time.Time
@@ -140,6 +141,16 @@ func (h *Host) end(off bool) {
 	defer h.net.mu.Unlock()
 	h.dead, h.off = true, h.off || off
 	h.closeAll(off)
+}
+
+// Reset breaks a host's connections at both ends, as a firewall may.
+func (n *Net) Reset(ip netip.Addr) {
+	n.Change(func() {
+		for _, c := range n.hosts[ip].conns {
+			c.fail(syscall.ECONNRESET)
+			c.peer.fail(syscall.ECONNRESET)
+		}
+	})
 }
 
 // CloseAll closes the host's sockets, as the exec of another program would.

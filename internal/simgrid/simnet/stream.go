@@ -104,7 +104,7 @@ func (s *stream) transmit(g *segment, size, timeouts int) {
 	n, to, now := s.from.host.net, s.from.peer, time.Now()
 	later := func(wait time.Duration, do func()) { time.AfterFunc(wait, func() { n.Change(do) }) }
 	back, _ := latency(to.out.path)
-	if !n.passes(s.from.host, to.host) {
+	if !n.passes(s.from.host, to.host) || size >= packet && slices.ContainsFunc(s.path, func(l *Link) bool { return l.Narrow }) {
 		if s.window = packet; timeouts == mostTries || s.from.host.off {
 			s.from.fail(syscall.ETIMEDOUT)
 		} else {
