@@ -81,6 +81,12 @@ func lastingFaults() map[string]func(*fault) {
 			f.kill(m)
 			m.host.PowerOff()
 		},
+		"the centre's restart, less a matchmaker": func(f *fault) {
+			centre, lost := in("")(f), pick(f.Rand, f.all("matchmaker"))
+			f.takes(centre...)
+			f.kill(centre...)
+			f.restart(slices.DeleteFunc(centre, func(m *machine) bool { return m == lost })...)
+		},
 		"a crash loop": func(f *fault) {
 			m := f.victim()
 			for f.takes(m); ; time.Sleep(time.Duration(f.Int64N(int64(lease / 4)))) {

@@ -64,21 +64,21 @@ func (u *user) saves() {
 	u.expect(task, want)
 }
 
-// chains: an upload goes through two tasks and a tree of merges, and only the result is kept.
+// chains: an upload and a sent file go through two tasks and a tree of merges, and only the result is kept.
 func (u *user) chains() {
-	raw, want := u.fresh("raw"), ""
+	raw, sent, want := u.fresh("raw"), noise(u.fresh("cuts"), 100_000), ""
 	var files []client.File
 	check(os.Mkdir(u.path(raw), 0o700))
 	for i := range 4 {
 		name := fmt.Sprint("f", i)
 		check(os.WriteFile(u.path(raw, name), []byte(raw+name), 0o600))
-		files, want = append(files, client.File{Name: name, Path: u.path(raw, name)}), want+sumLine("second", sumLine("first", raw+name))
+		files, want = append(files, client.File{Name: name, Path: u.path(raw, name)}), want+sumLine("second", sumLine("first", raw+name+sent))
 	}
 	u.stores("upload "+raw, func() error {
 		_, err := u.UploadDataset(u.ctx, raw, files, false)
 		return err
 	})
-	first := u.submit(&api.TaskSpec{Datasets: []string{raw}, FilesPerJob: 1, Program: making("sum", 5, "first", "{input}")})
+	first := u.submit(&api.TaskSpec{Datasets: []string{raw}, FilesPerJob: 1, Program: making("sum", 5, "first", "{input}", "cuts")}, client.File{Name: "cuts", Data: []byte(sent)})
 	second := u.submit(&api.TaskSpec{InputTasks: []uint64{first}, FilesPerJob: 1, Program: making("sum", 5, "second", "{input}")})
 	u.finish(first)
 	u.finish(second)

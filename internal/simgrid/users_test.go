@@ -77,9 +77,16 @@ func (u *user) start(submit func(key string) (*api.SubmitResponse, error)) uint6
 	return task
 }
 
-func (u *user) submit(spec *api.TaskSpec) uint64 {
-	return u.start(func(key string) (*api.SubmitResponse, error) {
-		return u.Submit(u.ctx, client.Submission{Spec: spec, Key: key})
+func (u *user) submit(spec *api.TaskSpec, send ...client.File) uint64 {
+	return u.start(func(key string) (resp *api.SubmitResponse, err error) {
+		call := func() error {
+			resp, err = u.Submit(u.ctx, client.Submission{Spec: spec, Key: key, Send: send})
+			return err
+		}
+		if call() != nil && len(send) > 0 {
+			u.stores("send files", call)
+		}
+		return resp, err
 	})
 }
 
