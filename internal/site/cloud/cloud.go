@@ -2,6 +2,10 @@
 //
 // Each vendor publishes that on a metadata service that only the machine can
 // reach. Nothing here is asked unless the operator has named the vendor.
+//
+// A vendor has a source for each kind of notice, such as a preemption or
+// maintenance. Each is watched by itself, so that one which hangs or fails
+// hides no other, and the first notice counts.
 package cloud
 
 import (
@@ -15,6 +19,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -23,15 +28,15 @@ const pollEvery = time.Second
 
 // Watcher watches one vendor's metadata service.
 type Watcher struct {
-	moved  *url.URL // nil for the vendor's usual address
-	base   string
-	client *http.Client
-	vendor vendor
-	pause  time.Duration
-	meter  meter
+	moved   *url.URL // nil for the vendor's usual address
+	base    string
+	client  *http.Client
+	sources []source
+	pause   time.Duration
+	meter   meter
 }
 
-type vendor interface {
+type source interface {
 	// look returns how long the machine has left, if it has been given notice.
 	look(ctx context.Context, w *Watcher) (left time.Duration, noticed bool, err error)
 }
@@ -42,11 +47,16 @@ func New(name, address string) (*Watcher, error) {
 	w := &Watcher{base: "http://169.254.169.254", client: &http.Client{Transport: &http.Transport{}}, pause: pollEvery, meter: newMeter()}
 	switch name {
 	case "aws":
-		w.vendor = &aws{}
+		w.sources = []source{&awsSpot{}, &awsMaintenance{}}
 	case "gcp":
-		w.vendor, w.base = &gcp{}, "http://metadata.google.internal"
+		w.base = "http://metadata.google.internal"
+		w.sources = []source{
+			&gcp{key: "preempted", ending: "TRUE", notice: 30 * time.Second},
+			// Machines with GPUs get longer, but the value does not say how long.
+			&gcp{key: "maintenance-event", ending: "TERMINATE_ON_HOST_MAINTENANCE", notice: time.Minute},
+		}
 	case "azure":
-		w.vendor = &azure{}
+		w.sources = []source{&azure{}}
 	default:
 		return nil, fmt.Errorf("unknown cloud %q: use aws, gcp or azure", name)
 	}
@@ -80,10 +90,29 @@ func (w *Watcher) Moved(ctx context.Context) (all []netip.AddrPort, err error) {
 // Wait returns the time at which the machine will be taken, once that is known, or ctx's error.
 func (w *Watcher) Wait(ctx context.Context) (time.Time, error) {
 	defer w.client.CloseIdleConnections()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ends := make(chan time.Time, len(w.sources))
+	for _, s := range w.sources {
+		watching.Go(func() { w.watch(ctx, s, ends) })
+	}
+	select {
+	case end := <-ends:
+		return end, nil
+	case <-ctx.Done():
+		return time.Time{}, ctx.Err()
+	}
+}
+
+// watch sends at most one notice.
+func (w *Watcher) watch(ctx context.Context, s source, ends chan<- time.Time) {
 	for failing := false; ; {
-		left, noticed, err := w.vendor.look(ctx, w)
+		left, noticed, err := s.look(ctx, w)
 		if noticed {
-			return time.Now().Add(left), nil
+			ends <- time.Now().Add(left)
+			return
 		}
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("cannot watch for the cloud's notice; still trying", "error", err)
@@ -92,7 +121,7 @@ func (w *Watcher) Wait(ctx context.Context) (time.Time, error) {
 		select {
 		case <-time.After(w.pause):
 		case <-ctx.Done():
-			return time.Time{}, ctx.Err()
+			return
 		}
 	}
 }
@@ -103,7 +132,7 @@ type answer struct {
 	body   []byte
 }
 
-// ask makes one request with one header. Any status but 200 comes with an error.
+// ask makes one request with one header, unless its value is empty. Any status but 200 comes with an error.
 func (w *Watcher) ask(ctx context.Context, timeout time.Duration, method, path, header, value string) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -111,7 +140,9 @@ func (w *Watcher) ask(ctx context.Context, timeout time.Duration, method, path, 
 	if err != nil {
 		return answer{}, err
 	}
-	req.Header.Set(header, value)
+	if value != "" {
+		req.Header.Set(header, value)
+	}
 	resp, err := w.client.Do(req)
 	if err != nil {
 		return answer{}, err
@@ -124,14 +155,16 @@ func (w *Watcher) ask(ctx context.Context, timeout time.Duration, method, path, 
 	return answer{resp.StatusCode, resp.Header, body}, err
 }
 
-// until is the time to t by the service's own clock, in case this machine's is wrong.
-// Dates are cut to seconds, so up to a second of it may have passed already.
-func (a answer) until(t time.Time) time.Duration {
+// now is the time by the service's own clock, in case this machine's is wrong.
+// Dates are cut to seconds, so up to a second more may have passed.
+func (a answer) now() time.Time {
 	if now, err := http.ParseTime(a.header.Get("Date")); err == nil {
-		return max(t.Sub(now.Add(time.Second)), leastNotice)
+		return now.Add(time.Second)
 	}
-	return max(time.Until(t), leastNotice)
+	return time.Now()
 }
+
+func (a answer) until(t time.Time) time.Duration { return max(t.Sub(a.now()), leastNotice) }
 
 // leastNotice is what a pilot takes when its notice came late or names no time.
 const leastNotice = 2 * time.Second

@@ -5,15 +5,27 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 )
 
-// watch runs a watcher against a mock, which is told how many requests came before each one.
+// watch runs a watcher against a mock, which is told how many requests came before each one. Questions about maintenance hang.
 func watch(t *testing.T, vendor string, want time.Duration, mock func(w http.ResponseWriter, r *http.Request, n int64)) {
+	watchBut(t, "maintenance", vendor, want, mock)
+}
+
+// watchBut keeps from the mock, and never answers, the requests whose paths have some word.
+func watchBut(t *testing.T, word, vendor string, want time.Duration, mock func(w http.ResponseWriter, r *http.Request, n int64)) {
 	var requests atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { mock(w, r, requests.Add(1)-1) }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, word) {
+			<-r.Context().Done()
+			return
+		}
+		mock(w, r, requests.Add(1)-1)
+	}))
 	defer server.Close()
 	w, err := New(vendor, server.URL)
 	if err != nil {
@@ -129,4 +141,81 @@ func TestAHungPollOfAzureDoesNotOutlastTheNotice(t *testing.T) {
 			fmt.Fprint(w, `{"Events": [{"EventType": "Preempt", "Resources": ["pool_1"], "NotBefore": ""}]}`)
 		}
 	})
+}
+
+func TestAWSIsAskedWithoutATokenIfNoneComes(t *testing.T) {
+	t.Parallel()
+	for name, put := range map[string]http.HandlerFunc{
+		"lost":    func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"refused": func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no", http.StatusForbidden) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			watch(t, "aws", 2*time.Minute, func(w http.ResponseWriter, r *http.Request, n int64) {
+				switch {
+				case r.Method == http.MethodPut:
+					put(w, r)
+				case r.Header.Values("X-aws-ec2-metadata-token") != nil:
+					w.WriteHeader(http.StatusUnauthorized)
+				case n < 20: // more than there is time for, if each waited for a token
+					http.NotFound(w, r)
+				default:
+					fmt.Fprintf(w, `{"action": "stop", "time": %q}`, time.Now().Add(2*time.Minute).Format(time.RFC3339))
+				}
+			})
+		})
+	}
+}
+
+func TestAWSThatDemandsAMissingTokenNamesTheHopLimit(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	defer server.Close()
+	w, _ := New("aws", server.URL)
+	if _, _, err := w.sources[0].look(t.Context(), w); !strings.Contains(fmt.Sprint(err), "HopLimit") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWSMaintenanceIsNoticeOnceItIsNear(t *testing.T) {
+	event := func(id, code, state string, in time.Duration) string {
+		return fmt.Sprintf(`{"EventId": %q, "Code": %q, "State": %q, "NotBefore": %q}`, id, code, state, time.Now().Add(in).UTC().Format("2 Jan 2006 15:04:05 GMT"))
+	}
+	watchBut(t, "spot", "aws", 100*time.Second, func(w http.ResponseWriter, _ *http.Request, n int64) {
+		in := time.Hour
+		if n > 5 {
+			in = 100 * time.Second
+		}
+		fmt.Fprintf(w, "[%s,%s,%s,%s]", event("over", "system-reboot", "active", -time.Minute), event("off", "instance-stop", "canceled", time.Minute),
+			event("mild", "system-maintenance", "active", time.Minute), event("real", "instance-retirement", "active", in))
+	})
+}
+
+func TestGCPMaintenanceIsNoticeUnlessTheMachineMigrates(t *testing.T) {
+	var told atomic.Bool
+	watchBut(t, "preempted", "gcp", time.Minute, func(w http.ResponseWriter, _ *http.Request, n int64) {
+		told.Store(n >= 2)
+		fmt.Fprint(w, []string{"NONE", "MIGRATE_ON_HOST_MAINTENANCE", "TERMINATE_ON_HOST_MAINTENANCE"}[min(n, 2)])
+	})
+	if !told.Load() {
+		t.Error("the pilot left before it was told to")
+	}
+}
+
+func TestAnAzureRestartIsNoticeUnlessItBeganBeforeThePilot(t *testing.T) {
+	for _, kind := range []string{"Reboot", "Redeploy"} {
+		var told atomic.Bool
+		watch(t, "azure", leastNotice, func(w http.ResponseWriter, _ *http.Request, n int64) {
+			started := `{"EventId": %q, "EventType": "` + kind + `", "EventStatus": "Started", "Resources": ["pool_1"], "NotBefore": ""}`
+			switch told.Store(n > 5); {
+			case n == 0:
+				fmt.Fprint(w, "pool_1")
+			case n <= 5:
+				fmt.Fprintf(w, `{"Events": [`+started+`]}`, "old")
+			default:
+				fmt.Fprintf(w, `{"Events": [`+started+","+started+`]}`, "old", "new")
+			}
+		})
+		if !told.Load() {
+			t.Errorf("the pilot left for a %s that was over", kind)
+		}
+	}
 }
