@@ -52,12 +52,17 @@ func NewKubernetes(job Job, cfg KubernetesConfig) (*Kubernetes, error) {
 // factory labels its pods, and names the secret that holds the site's token.
 func (k *Kubernetes) factory() string { return strings.TrimSuffix(k.job.Prefix, "-") }
 
-func (k *Kubernetes) pod(job Job, name string) object {
+// openEnded lists the requests to leave without a limit, best first. A limit on cores would throttle the pilot together with its jobs,
+// and under one on the disk, one job's excess would evict them all. But a namespace may demand a limit, or fill in one that is below the request.
+var openEnded = [][]string{{"cpu", "ephemeral-storage"}, {"ephemeral-storage"}, {"cpu"}, nil}
+
+func (k *Kubernetes) pod(job Job, name string, unlimited []string) object {
 	requests := object{"cpu": job.Cores, "memory": job.Memory, "ephemeral-storage": job.roomyDisk(), "nvidia.com/gpu": int64(job.GPUs)}
 	maps.DeleteFunc(requests, func(_ string, amount any) bool { return amount == int64(0) })
 	limits := maps.Clone(requests)
-	delete(limits, "cpu")               // a quota would throttle the pilot together with its jobs
-	delete(limits, "ephemeral-storage") // one job's excess would evict them all
+	for _, resource := range unlimited {
+		delete(limits, resource)
+	}
 	volumes, mounts := []any{object{"name": "tess-scratch", "emptyDir": object{}}}, []any{object{"name": "tess-scratch", "mountPath": "/tmp"}}
 	if job.TokenFile == "" {
 		job.TokenFile = tokenMount + "/token"
@@ -117,7 +122,20 @@ func (k *Kubernetes) Start(ctx context.Context, name string) error {
 			return fmt.Errorf("%w: store the site's token: %w", ErrRefused, err)
 		}
 	}
-	pod := k.pod(k.job, name)
+	var err error
+	for _, unlimited := range openEnded {
+		err = k.create(ctx, name, k.pod(k.job, name, unlimited))
+		if unmade := hasStatus(err, http.StatusUnprocessableEntity) || hasStatus(err, http.StatusForbidden); !unmade || errors.Is(err, errNoUserNamespace) {
+			break
+		}
+	}
+	if hasStatus(err, http.StatusBadRequest) {
+		return fmt.Errorf("%w; unless that comes from kubernetes.pod or kubernetes.container, the cluster is too old: use Kubernetes 1.33 or later", err)
+	}
+	return err
+}
+
+func (k *Kubernetes) create(ctx context.Context, name string, pod object) error {
 	if spec, _ := pod["spec"].(object); spec["hostUsers"] != false {
 		return k.api.call(ctx, http.MethodPost, createPod, pod, nil)
 	}
@@ -193,6 +211,8 @@ func (k *Kubernetes) List(ctx context.Context) (pilots []Pilot, err error) {
 		p := Pilot{Name: pod.Metadata.Name, ID: pod.Metadata.Name, State: Pending}
 		if pod.Status.Phase == "Running" {
 			p.State = Running
+		} else if pod.Status.Phase == "Unknown" {
+			p.State, p.Waits = Running, "Kubernetes cannot reach its node"
 		}
 		for _, condition := range pod.Status.Conditions {
 			if condition.Type == "PodScheduled" && condition.Status == "False" {
@@ -239,6 +259,6 @@ func (*Kubernetes) Lag() time.Duration { return 0 }
 
 // Describe implements Backend.
 func (k *Kubernetes) Describe(name string) string {
-	text, _ := yaml.Marshal(k.pod(k.job.redacted(), name)) // it is made of what YAML can hold
+	text, _ := yaml.Marshal(k.pod(k.job.redacted(), name, openEnded[0])) // it is made of what YAML can hold
 	return "POST " + k.api.base + "pods\n" + string(text)
 }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/site/factory/backend/peertest"
 )
 
@@ -40,6 +42,27 @@ func TestRealKubernetesAPI(t *testing.T) {
 		}
 		if err := open(job, object{"spec": object{"nodeSelecter": object{}}}).Start(t.Context(), "tess-a-4"); !errors.Is(err, ErrRefused) {
 			t.Errorf("a misspelt field gave %v", err)
+		} else {
+			contains(t, err.Error(), "nodeSelecter", "1.33")
+		}
+	})
+	t.Run("a namespace's default limits", func(t *testing.T) {
+		for i, c := range []struct{ defaults, want string }{
+			{`{"cpu": "1"}`, `{"cpu":"2","memory":"1073741824"}`},
+			{`{"ephemeral-storage": "1Mi"}`, `{"ephemeral-storage":"1342177280","memory":"1073741824"}`},
+			{`{"cpu": "1", "ephemeral-storage": "1Mi"}`, `{"cpu":"2","ephemeral-storage":"1342177280","memory":"1073741824"}`},
+		} {
+			file, name := server.Dir+"/range.json", fmt.Sprint("tess-a-limited", i)
+			check(t, os.WriteFile(file, []byte(`{"apiVersion": "v1", "kind": "LimitRange", "metadata": {"name": "defaults"},
+				"spec": {"limits": [{"type": "Container", "default": `+c.defaults+`}]}}`), 0o644))
+			server.Kubectl("create", "-f", file)
+			awaitLimits(t, server, c.defaults)
+			k := open(job, nil)
+			check(t, k.Start(t.Context(), name))
+			contains(t, server.Kubectl("get", "pod/"+name, "-o", "jsonpath={.spec.containers[0].resources.limits}"), c.want)
+			check(t, k.Stop(t.Context(), Pilot{Name: name}))
+			server.Kubectl("delete", "-f", file)
+			awaitLimits(t, server, "")
 		}
 	})
 	t.Run("many pages", func(t *testing.T) {
@@ -67,4 +90,13 @@ func TestRealKubernetesAPI(t *testing.T) {
 	check(t, os.WriteFile(server.TokenFile, []byte("expired"), 0o600))
 	_, err := k.List(t.Context())
 	contains(t, fmt.Sprint(err), "Unauthorized")
+}
+
+// awaitLimits waits until the server fills in these default limits, since it takes them from a cache.
+func awaitLimits(t *testing.T, server *peertest.API, defaults string) {
+	t.Helper()
+	waittest.Until(t, "the default limits "+defaults, func() bool {
+		got := server.Kubectl("run", "probe", "--image=none", "--dry-run=server", "-o", "jsonpath={.spec.containers[0].resources.limits}")
+		return got == strings.ReplaceAll(defaults, " ", "")
+	})
 }
