@@ -8,7 +8,7 @@ import (
 	"example.org/tess/internal/syntax/units"
 )
 
-// A pilot that has joined, and that runs without a lease, is hung or cut off. The factory cannot tell which, and one that is cut off may hold results.
+// A pilot that has joined, and that runs without a lease, is hung, suspended or cut off. It may come back, and may hold results.
 
 // lostFor is longer than any pilot that works stays without the grid.
 const lostFor = 9 * time.Hour
@@ -33,5 +33,21 @@ func (p policy) fullOfLost() string {
 	if p.room(lost) > 0 {
 		return ""
 	}
-	return fmt.Sprintf("all its pilots have been out of touch for over %s: if they hang, remove them, or the factory will after %s", p.cfg.JoinWithin.Human(), units.Duration(lostFor).Human())
+	var cause string
+	for _, name := range p.names() {
+		if e := p.Pilots[name]; lost(e) && e.cause() != "" {
+			cause = "; " + name + e.cause()
+			break
+		}
+	}
+	return fmt.Sprintf("all its pilots have been out of touch for over %s: if they hang, remove them, or the factory will after %s%s",
+		p.cfg.JoinWithin.Human(), units.Duration(lostFor).Human(), cause)
+}
+
+// cause ends a sentence about a pilot that has started and does no work, if the back end says why.
+func (e *entry) cause() string {
+	if len(e.listed) == 0 || e.listed[0].Waits == "" {
+		return ""
+	}
+	return ": " + e.listed[0].Waits
 }

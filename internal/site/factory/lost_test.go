@@ -30,3 +30,16 @@ func TestAPilotThatHangsIsReportedAndInTheEndStopped(t *testing.T) {
 		bugtest.Shows(t, kept, "4369: a pilot that hangs keeps its place for hours", "it is stopped")
 	})
 }
+
+func TestASiteFullOfSuspendedPilotsGivesTheReasonAndKeepsThem(t *testing.T) {
+	w := newWorld(1, Config{MaxPilots: new(1)})
+	connected := []string{"p"}
+	for range 60 {
+		w.hear(w.now, &api.OfferResponse{Connected: connected}, w.observe(w.now, []backend.Pilot{{Name: "p", State: backend.Running, Waits: "it is suspended"}}))
+		w.decide(w.now, 0)
+		w.now, connected = w.now.Add(time.Minute), nil
+	}
+	if !strings.HasSuffix(w.problem(), "p: it is suspended") || len(w.stops(w.now)) > 0 {
+		t.Errorf("the problem is %q, and %v are stopped", w.problem(), w.stops(w.now))
+	}
+}

@@ -320,7 +320,7 @@ func (p policy) abandon(now time.Time) {
 		if !e.Running.IsZero() && now.Sub(e.Running) > p.cfg.JoinWithin.Std() {
 			e.Doomed = true
 			if !working[e.allocation()] {
-				p.fail(now, fmt.Sprintf("a pilot ran for %s without reaching the grid", p.cfg.JoinWithin.Human()))
+				p.fail(now, fmt.Sprintf("a pilot ran for %s without reaching the grid%s", p.cfg.JoinWithin.Human(), e.cause()))
 			}
 		}
 	}

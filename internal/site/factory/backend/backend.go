@@ -12,6 +12,7 @@ import (
 
 // State is how far a pilot has got. A state that a back end does not know is
 // Pending: counting it as nothing is how factories come to submit without end.
+// A pilot that was suspended, or whose host is silent, has started and may hold results, so it is Running.
 type State string
 
 // The states of a pilot that has not ended.
@@ -25,7 +26,7 @@ type Pilot struct {
 	Name     string
 	ID       string // the back end's own
 	State    State
-	Waits    string // why it is pending, if the back end says
+	Waits    string // why it is pending, or has started and does no work, if the back end says
 	Stuck    string // that, if waiting will not change it
 	MayStart bool   // all the same, since that reason is not always lasting
 	// Allocation is its batch, if those start and end together. Stopping one of them stops them all.

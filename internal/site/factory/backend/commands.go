@@ -15,7 +15,7 @@ import (
 // /bin/sh, and is told everything through its environment, never by substitution.
 type CommandsConfig struct {
 	Preset  string   `yaml:"preset"`  // `pbs` or `lsf`, which supplies the commands that are left out
-	Options []string `yaml:"options"` // the arguments of `start`
+	Options []string `yaml:"options"` // the arguments of `start` and `list`
 
 	Start string         `yaml:"start"` // a command that starts a pilot, and gets its script on standard input
 	List  string         `yaml:"list"`  // a command that prints `NAME STATE [ID [REASON]]` for each pilot
@@ -55,7 +55,7 @@ func (c Commands) Start(ctx context.Context, name string) error {
 
 // List implements Backend.
 func (c Commands) List(ctx context.Context) (pilots []Pilot, err error) {
-	out, err := c.run(ctx, "list", c.Config.List, "", Pilot{})
+	out, err := c.run(ctx, "list", c.Config.List, "", Pilot{}, c.Config.Options...)
 	for line := range strings.Lines(out) {
 		f := append(strings.Fields(line), "", "", "")
 		p := Pilot{Name: f[0], ID: f[2], State: Pending}
@@ -64,10 +64,12 @@ func (c Commands) List(ctx context.Context) (pilots []Pilot, err error) {
 			continue
 		case "running":
 			p.State = Running
+		case "suspended", "unreachable":
+			p.State, p.Waits = Running, cmp.Or(reason, "it is "+state)
 		case "stuck", "held":
 			p.Stuck = cmp.Or(reason, "it is "+state)
 		default:
-			p.Waits = reason
+			p.Waits = cmp.Or(reason, "its state is "+f[1])
 		}
 		if strings.HasPrefix(p.Name, c.Prefix) {
 			pilots = append(pilots, p)

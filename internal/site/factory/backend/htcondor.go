@@ -36,7 +36,7 @@ export PATH`
 
 // The values of JobStatus that matter here.
 const (
-	condorIdle, condorRunning, condorRemoved, condorCompleted, condorHeld, condorSendingOutput = 1, 2, 3, 4, 5, 6
+	condorIdle, condorRunning, condorRemoved, condorCompleted, condorHeld, condorSendingOutput, condorSuspended = 1, 2, 3, 4, 5, 6, 7
 )
 
 func (h HTCondor) submitFile(name string) string {
@@ -123,6 +123,8 @@ func (h HTCondor) List(ctx context.Context) (pilots []Pilot, err error) {
 		switch {
 		case job.JobStatus == condorRunning || job.JobStatus == condorSendingOutput:
 			p.State = Running
+		case job.JobStatus == condorSuspended:
+			p.State, p.Waits = Running, "HTCondor has suspended it"
 		case job.JobStatus == condorHeld:
 			p.Stuck = "HTCondor holds it: " + job.HoldReason
 		case job.GridResourceUnavailableTime > 0:
@@ -131,6 +133,10 @@ func (h HTCondor) List(ctx context.Context) (pilots []Pilot, err error) {
 			p.Stuck = "HTCondor has evicted it"
 		case job.JobStatus == condorIdle:
 			p.Waits = "HTCondor has it idle: " + cmp.Or(strings.TrimSpace(job.LastRejMatchReason), "no reason given")
+		case job.JobStatus == condorRemoved:
+			p.Waits = "HTCondor is removing it"
+		default:
+			p.Waits = fmt.Sprint("HTCondor gives it the JobStatus ", job.JobStatus)
 		}
 		pilots = append(pilots, p)
 	}

@@ -144,14 +144,15 @@ func (s Slurm) List(ctx context.Context) (pilots []Pilot, err error) {
 		p := Pilot{Name: f[2], ID: f[0], State: Pending}
 		if f[1] == "RUNNING" || f[1] == "COMPLETING" {
 			p.State = Running
+		} else if slices.Contains([]string{"SUSPENDED", "STOPPED", "SIGNALING", "RESIZING", "STAGE_OUT"}, f[1]) {
+			p.State, p.Waits = Running, "Slurm gives it the state "+f[1]
 		} else if reason := strings.Join(f[3:], " "); lasting(reason) {
 			p.Stuck = "Slurm holds it for the reason " + reason
 			p.MayStart = s.MinTime > 0 && reason == "PartitionTimeLimit" // when backfill shortens it
 		} else {
 			p.Waits = "Slurm gives the reason " + reason
 		}
-		allocated := p.State == Running || slices.Contains([]string{"SUSPENDED", "STOPPED", "SIGNALING", "RESIZING", "STAGE_OUT"}, f[1])
-		pilots = append(pilots, onEachNode(p, strings.TrimSpace(count), allocated)...)
+		pilots = append(pilots, onEachNode(p, strings.TrimSpace(count), p.State == Running)...)
 	}
 	return pilots, err
 }

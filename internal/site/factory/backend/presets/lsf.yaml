@@ -1,4 +1,4 @@
-# IBM Spectrum LSF 10.1.
+# IBM Spectrum LSF 10.1. A ZOMBI has been killed while its host was out of reach, and stays listed until that host returns.
 start: |
   usage=
   [ "$TESS_DISK_MB" = 0 ] || usage=:tmp=${TESS_DISK_MB}MB/host
@@ -12,7 +12,9 @@ list: |
   jobs=$(bjobs -noheader -o 'job_name stat jobid pend_reason' 2>&1) || [ "$jobs" = "No unfinished job found" ] || { echo "$jobs" >&2; exit 1; }
   printf '%s\n' "$jobs" | awk '
     $2 == "RUN" { $2 = "running" }
-    $2 == "DONE" || $2 == "EXIT" { $2 = "ended" }
+    $2 == "DONE" || $2 == "EXIT" || $2 == "ZOMBI" { $2 = "ended" }
+    $2 == "SSUSP" { $2 = "suspended" }
+    $2 == "UNKWN" { $2 = "unreachable" }
     $2 == "PSUSP" || $2 == "USUSP" { $2 = "held" }
     $4 == "-" { $4 = "" }
     { print }'
@@ -20,4 +22,4 @@ stop: |
   # Plain bkill begins with SIGINT, which leaves a pilot two seconds.
   state() { bjobs -noheader -o stat "$TESS_ID"; }
   [ "$(state)" != RUN ] || set -- -s TERM
-  bkill "$@" "$TESS_ID" || state | grep -qE 'DONE|EXIT'
+  bkill "$@" "$TESS_ID" || state | grep -qE 'DONE|EXIT|ZOMBI'
