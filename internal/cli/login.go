@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"golang.org/x/oauth2"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/provider"
 )
 
 func newLoginCommand() *cobra.Command {
@@ -34,18 +35,17 @@ func newLoginCommand() *cobra.Command {
 			return fmt.Errorf("%s holds an admin's token, which a login would overwrite; use the file that `tess admin config` prints", path)
 		}
 		login := api.NewLoginClient(c.Connect())
-		provider, err := login.GetProvider(ctx, &api.GetProviderRequest{KnowsBrokered: true})
+		settings, err := login.GetProvider(ctx, &api.GetProviderRequest{KnowsBrokered: true})
 		if err != nil {
 			return err
 		}
-		var tokens *api.ExchangeRequest
-		if provider.Brokered {
-			tokens, err = brokeredFlow(ctx, login, cmd.ErrOrStderr())
-		} else {
-			tokens, err = deviceFlow(ctx, provider, cmd.ErrOrStderr())
+		var via deviceService = login
+		if !settings.Brokered {
+			via = &publicClient{settings: settings}
 		}
+		tokens, err := deviceFlow(ctx, via, cmd.ErrOrStderr())
 		if err != nil {
-			return fmt.Errorf("log in at %s: %w", provider.Issuer, err)
+			return fmt.Errorf("log in at %s: %w", settings.Issuer, err)
 		}
 		tokens.EarlierToken = cfg.Token
 		issued, err := login.Exchange(ctx, tokens)
@@ -65,57 +65,61 @@ func newLoginCommand() *cobra.Command {
 	})
 }
 
-const confirmPrompt = "Open %s and confirm the code %s\n"
+// A deviceService makes the device flow's two requests. The leader is one, for a client with a secret.
+type deviceService interface {
+	BeginDevice(context.Context, *api.BeginDeviceRequest) (*api.DeviceCode, error)
+	PollDevice(context.Context, *api.PollDeviceRequest) (*api.PollDeviceResponse, error)
+}
 
-// brokeredFlow is deviceFlow for a client with a secret, whose requests the matchmaker makes.
-func brokeredFlow(ctx context.Context, login api.LoginClient, prompt io.Writer) (*api.ExchangeRequest, error) {
-	const stepS = 5 // RFC 8628's default interval, and what each slow_down adds
-	device, err := login.BeginDevice(ctx, new(api.BeginDeviceRequest))
+// publicClient makes them from this machine.
+type publicClient struct {
+	settings *api.Provider
+	provider *provider.Provider
+}
+
+func (c *publicClient) BeginDevice(ctx context.Context, _ *api.BeginDeviceRequest) (_ *api.DeviceCode, err error) {
+	if c.provider, err = provider.Discover(ctx, &http.Client{Timeout: 30 * time.Second}, c.settings.GetIssuer()); err != nil {
+		return nil, err
+	}
+	return c.provider.Begin(ctx, c.settings)
+}
+
+func (c *publicClient) PollDevice(ctx context.Context, req *api.PollDeviceRequest) (*api.PollDeviceResponse, error) {
+	return c.provider.Poll(ctx, c.settings, req.GetDeviceCode())
+}
+
+// deviceFlow has the person approve this terminal in a browser, and returns the provider's tokens. It outlasts any outage while the code is good.
+func deviceFlow(ctx context.Context, via deviceService, prompt io.Writer) (*api.ExchangeRequest, error) {
+	const (
+		step         = 5 * time.Second // RFC 8628's default interval, and what each slow_down adds
+		longestPause = 30 * time.Second
+		usualLife    = 30 * time.Minute
+	)
+	device, err := via.BeginDevice(ctx, new(api.BeginDeviceRequest))
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(prompt, confirmPrompt, device.Url, device.UserCode)
-	intervalS := cmp.Or(max(device.IntervalS, 0), stepS)
-	for begun := time.Now(); device.LifeS == 0 || time.Since(begun).Seconds() < device.LifeS; {
+	fmt.Fprintf(prompt, "Open %s and confirm the code %s\n", device.Url, device.UserCode)
+	interval := cmp.Or(api.Duration(float64(max(device.IntervalS, 0))), step)
+	for pause, end := interval, time.Now().Add(cmp.Or(api.Duration(device.LifeS), usualLife)); time.Now().Before(end); {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(api.Duration(float64(intervalS))):
+		case <-time.After(pause):
 		}
-		polled, err := login.PollDevice(ctx, &api.PollDeviceRequest{DeviceCode: device.DeviceCode})
+		polled, err := via.PollDevice(ctx, &api.PollDeviceRequest{DeviceCode: device.DeviceCode})
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			fmt.Fprintf(prompt, "Still trying: %v\n", err)
+			pause = max(min(2*pause, longestPause), interval)
+			continue
+		}
 		if err != nil || polled.Tokens != nil {
 			return polled.GetTokens(), err
 		}
 		if polled.SlowDown {
-			intervalS += stepS
+			interval += step
 		}
+		pause = interval
 	}
 	return nil, errors.New("the code has expired")
-}
-
-// deviceFlow has the person approve this terminal in a browser, and returns the provider's tokens.
-func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (*api.ExchangeRequest, error) {
-	provider, err := oidc.NewProvider(ctx, p.Issuer)
-	if err != nil {
-		return nil, err
-	}
-	config := oauth2.Config{ClientID: p.ClientId, ClientSecret: p.ClientSecret, Endpoint: provider.Endpoint(), Scopes: p.AllScopes()}
-	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	var secret []oauth2.AuthCodeOption
-	if p.ClientSecret != "" { // which the library sends only with the second request
-		secret = append(secret, oauth2.SetAuthURLParam("client_secret", p.ClientSecret))
-	}
-	device, err := config.DeviceAuth(ctx, secret...)
-	if err != nil {
-		return nil, err
-	}
-	fmt.Fprintf(prompt, confirmPrompt, cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
-	token, err := config.DeviceAccessToken(ctx, device)
-	if err != nil {
-		return nil, err
-	}
-	if idToken, ok := token.Extra("id_token").(string); ok {
-		return &api.ExchangeRequest{IdToken: idToken, AccessToken: token.AccessToken}, nil
-	}
-	return nil, errors.New("it gave no ID token")
 }

@@ -38,6 +38,10 @@ func startProvider(t *testing.T, claims *atomic.Pointer[map[string]any]) string 
 				w.WriteHeader(http.StatusBadRequest)
 				return
 			}
+			if r.URL.Path == "/userinfo" && (*claims.Load())["at UserInfo"] == false {
+				w.WriteHeader(http.StatusForbidden)
+				return
+			}
 			_ = json.NewEncoder(w).Encode(body())
 		})
 	}
@@ -229,6 +233,17 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 		expect(login(file, account("9", "hal")), "Logged in as hal")
 		expect(login("laptop.yaml", account("9", "renamed")), "Logged in as hal")
 		g.Run("admin", "link", "hal", "9")
+	}
+
+	// A UserInfo that refuses fails only the logins that need it.
+	for settings, want := range map[string]string{
+		"allow_groups: ['*']":                            "Logged in as jo",
+		"allow_groups: [/cms]":                           "403",
+		"allow_groups: ['*'], groups_claim: wlcg.groups": "403",
+		"allow_groups: ['*'], user_claim: email":         "403",
+	} {
+		configure(settings)
+		expect(login("jo.yaml", map[string]any{"sub": "jo", "at UserInfo": false}), want)
 	}
 
 	configure(`client_secret: shared, scopes: [org.cilogon.userinfo], allow_groups: ["CO:COU:eic:members:active"]`)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -22,6 +23,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/provider"
 )
 
 const (
@@ -60,7 +62,7 @@ type login struct {
 
 	mu       sync.Mutex
 	issuer   string
-	provider *oidc.Provider // of issuer; it caches that provider's keys
+	provider *provider.Provider // of issuer
 }
 
 // Login returns the handler of the Login service, which needs no guard.
@@ -106,8 +108,13 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	if req.GetAccessToken() != "" && provider.UserInfoEndpoint() != "" && lacksClaims(config, claims) {
-		if claims, err = l.withUserInfo(ctx, provider, req.GetAccessToken(), claims); err != nil {
+		switch more, err := l.withUserInfo(ctx, provider, req.GetAccessToken(), claims); {
+		case err == nil:
+			claims = more
+		case lacksName(config, claims) || needsGroups(config, l.machine.State().Directory.Layout):
 			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("ask the login provider for your name and groups: %w", err))
+		default:
+			slog.Warn("a login goes on without groups, since the provider will not name them", "subject", token.Subject, "error", err)
 		}
 	}
 	given, _ := claims[config.UserClaim].(string)
@@ -160,11 +167,20 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 
 // lacksClaims reports whether an ID token leaves out any that a login reads. A provider may keep those for its UserInfo.
 func lacksClaims(config *api.Provider, claims map[string]any) bool {
-	return claims[config.UserClaim] == nil || groupPaths(claims, config.GroupsClaim) == nil || config.UserClaim == "email" && claims["email_verified"] == nil
+	return lacksName(config, claims) || groupPaths(claims, config.GroupsClaim) == nil
+}
+
+func lacksName(config *api.Provider, claims map[string]any) bool {
+	return claims[config.UserClaim] == nil || config.UserClaim == "email" && claims["email_verified"] == nil
+}
+
+// needsGroups reports whether a grid's admins count on its provider's groups: they admit by them, say where to find them, or give some a share.
+func needsGroups(config *api.Provider, layout *api.Layout) bool {
+	return !admits(config, nil) || config.GroupsClaim != "groups" || len(layout.GetGroups()) > 0
 }
 
 // withUserInfo adds the provider's other claims to those of an ID token.
-func (l *login) withUserInfo(ctx context.Context, provider *oidc.Provider, accessToken string, signed map[string]any) (claims map[string]any, err error) {
+func (l *login) withUserInfo(ctx context.Context, provider *provider.Provider, accessToken string, signed map[string]any) (claims map[string]any, err error) {
 	info, err := provider.UserInfo(oidc.ClientContext(ctx, l.client), oauth2.StaticTokenSource(&oauth2.Token{AccessToken: accessToken}))
 	if err != nil {
 		return nil, err
@@ -182,7 +198,7 @@ func (l *login) withUserInfo(ctx context.Context, provider *oidc.Provider, acces
 	return claims, nil
 }
 
-func (l *login) discover(ctx context.Context) (*api.Provider, *oidc.Provider, error) {
+func (l *login) discover(ctx context.Context) (*api.Provider, *provider.Provider, error) {
 	config, err := l.config()
 	if err != nil {
 		return nil, nil, err
@@ -190,17 +206,13 @@ func (l *login) discover(ctx context.Context) (*api.Provider, *oidc.Provider, er
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if issuer := config.Issuer; l.issuer != issuer {
-		provider, err := oidc.NewProvider(oidc.ClientContext(ctx, l.client), issuer)
+		found, err := provider.Discover(ctx, l.client, issuer)
 		if err != nil {
-			return nil, nil, silentProvider(err)
+			return nil, nil, err
 		}
-		l.issuer, l.provider = issuer, provider
+		l.issuer, l.provider = issuer, found
 	}
 	return config, l.provider, nil
-}
-
-func silentProvider(err error) error {
-	return unavailable(fmt.Errorf("the login provider does not answer: %w", err))
 }
 
 // userName makes a name of a claim that cannot be one as it is: http://cilogon.org/serverA/users/12 becomes cilogon.org.serverA.users.12.
