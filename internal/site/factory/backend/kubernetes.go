@@ -54,7 +54,9 @@ func (k *Kubernetes) factory() string { return strings.TrimSuffix(k.job.Prefix, 
 
 // openEnded lists the requests to leave without a limit, best first. A limit on cores would throttle the pilot together with its jobs,
 // and under one on the disk, one job's excess would evict them all. But a namespace may demand a limit, or fill in one that is below the request.
-var openEnded = [][]string{{"cpu", "ephemeral-storage"}, {"ephemeral-storage"}, {"cpu"}, nil}
+func openEnded() [][]string {
+	return [][]string{{"cpu", "ephemeral-storage"}, {"ephemeral-storage"}, {"cpu"}, nil}
+}
 
 func (k *Kubernetes) pod(job Job, name string, unlimited []string) object {
 	requests := object{"cpu": job.Cores, "memory": job.Memory, "ephemeral-storage": job.roomyDisk(), "nvidia.com/gpu": int64(job.GPUs)}
@@ -123,7 +125,7 @@ func (k *Kubernetes) Start(ctx context.Context, name string) error {
 		}
 	}
 	var err error
-	for _, unlimited := range openEnded {
+	for _, unlimited := range openEnded() {
 		err = k.create(ctx, name, k.pod(k.job, name, unlimited))
 		if unmade := hasStatus(err, http.StatusUnprocessableEntity) || hasStatus(err, http.StatusForbidden); !unmade || errors.Is(err, errNoUserNamespace) {
 			break
@@ -209,9 +211,10 @@ func (k *Kubernetes) List(ctx context.Context) (pilots []Pilot, err error) {
 	pods, err := k.pods(ctx, "status.phase!=Succeeded,status.phase!=Failed")
 	for _, pod := range pods {
 		p := Pilot{Name: pod.Metadata.Name, ID: pod.Metadata.Name, State: Pending}
-		if pod.Status.Phase == "Running" {
+		switch pod.Status.Phase {
+		case "Running":
 			p.State = Running
-		} else if pod.Status.Phase == "Unknown" {
+		case "Unknown":
 			p.State, p.Waits = Running, "Kubernetes cannot reach its node"
 		}
 		for _, condition := range pod.Status.Conditions {
@@ -259,6 +262,6 @@ func (*Kubernetes) Lag() time.Duration { return 0 }
 
 // Describe implements Backend.
 func (k *Kubernetes) Describe(name string) string {
-	text, _ := yaml.Marshal(k.pod(k.job.redacted(), name, openEnded[0])) // it is made of what YAML can hold
+	text, _ := yaml.Marshal(k.pod(k.job.redacted(), name, openEnded()[0])) // it is made of what YAML can hold
 	return "POST " + k.api.base + "pods\n" + string(text)
 }
