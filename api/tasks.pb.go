@@ -50,6 +50,7 @@ type TaskSpec struct {
 	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                // NAME or NAME@VERSION; frozen to the latter
 	Text              []string               `protobuf:"bytes,60,rep,name=text,proto3" json:"text,omitempty"`                                                        // names that stay as they are in braces, though they look like placeholders
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
+	FinalExit         uint32                 `protobuf:"varint,986,opt,name=final_exit,json=finalExit,proto3" json:"final_exit,omitempty"`                           // a job whose program exits with this code fails, instead of trying again; 0 is none
 	Priority          int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                            // among its user's tasks, highest first, as it was submitted
 	Keeping           *Keeping               `protobuf:"bytes,270,opt,name=keeping,proto3" json:"keeping,omitempty"`
 	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                  // steps that committed jobs have run are not run again
@@ -249,6 +250,13 @@ func (x *TaskSpec) GetHardTime() bool {
 		return x.HardTime
 	}
 	return false
+}
+
+func (x *TaskSpec) GetFinalExit() uint32 {
+	if x != nil {
+		return x.FinalExit
+	}
+	return 0
 }
 
 func (x *TaskSpec) GetPriority() int32 {
@@ -5451,7 +5459,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xb2\a\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xd2\a\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -5479,7 +5487,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x13skip_failed_percent\x18- \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
 	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x12\n" +
 	"\x04text\x18< \x03(\tR\x04text\x12\x1b\n" +
-	"\thard_time\x18. \x01(\bR\bhardTime\x12\x1a\n" +
+	"\thard_time\x18. \x01(\bR\bhardTime\x12\x1e\n" +
+	"\n" +
+	"final_exit\x18\xda\a \x01(\rR\tfinalExit\x12\x1a\n" +
 	"\bpriority\x18n \x01(\x11R\bpriority\x12+\n" +
 	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\x12\x15\n" +
 	"\x05reuse\x18\xb6\x02 \x01(\bR\x05reuse\x12#\n" +

@@ -19,6 +19,7 @@ type chainOptions struct {
 	Gather     bool   `yaml:"gather"`
 	SkipFailed string `yaml:"skip-failed"`
 	HardTime   bool   `yaml:"hard-time"`
+	FinalExit  uint32 `yaml:"final-exit"`
 }
 
 func (o *chainOptions) addFlags(f *pflag.FlagSet) {
@@ -28,6 +29,7 @@ func (o *chainOptions) addFlags(f *pflag.FlagSet) {
 	f.BoolVar(&o.Gather, "gather", false, "with --input-task, give one job all the outputs; the file $TESS_INPUTS_FILE has each one's dataset and labels as JSON")
 	f.StringVar(&o.SkipFailed, "skip-failed", "", "be done without up to `N` steps that fail for good, or a share such as 1%, rounded down; a file that is left out whole is one step; manifests list them (default 0)")
 	f.BoolVar(&o.HardTime, "hard-time", false, "fail a job that runs out of --time, instead of trying again with twice as much")
+	f.Uint32Var(&o.FinalExit, "final-exit", 0, "fail a job whose program exits with this `CODE`, instead of trying again")
 }
 
 func (o *chainOptions) applyChain(spec *api.TaskSpec) error {
@@ -35,7 +37,7 @@ func (o *chainOptions) applyChain(spec *api.TaskSpec) error {
 	spec.After, afterErr = taskNumbers("after", o.After)
 	spec.InputTasks, inputErr = taskNumbers("input-task", o.InputTask)
 	spec.SkipFailed, spec.SkipFailedPercent, skipErr = parseAllowance(o.SkipFailed)
-	spec.Glob, spec.Gather, spec.HardTime = o.Glob, o.Gather, o.HardTime
+	spec.Glob, spec.Gather, spec.HardTime, spec.FinalExit = o.Glob, o.Gather, o.HardTime, o.FinalExit
 	return errors.Join(afterErr, inputErr, skipErr)
 }
 

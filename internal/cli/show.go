@@ -138,6 +138,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 
 		"--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--reuse": spec.GetReuse(), "--no-job-number": spec.GetNoJobNumber(), "--private": spec.GetPrivate(),
 		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(), "--whole-reads": program.GetWholeReads(),
+		fmt.Sprint("--final-exit=", spec.GetFinalExit()): spec.GetFinalExit() != 0,
 	} {
 		if on {
 			options = append(options, name)

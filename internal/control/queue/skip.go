@@ -95,6 +95,8 @@ func (s *step) finalFailure(t *task, h *History, r *api.Report) (reason string) 
 	switch {
 	case r.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME && t.hardTime:
 		return clip(cmp.Or(r.GetReason(), "out of time")) + " (with --hard-time)"
+	case r.GetOutcome() == api.Outcome_OUTCOME_FAILED && t.finalExit != 0 && int64(r.GetExitCode()) == int64(t.finalExit):
+		return clip(cmp.Or(r.GetReason(), "the program exited with the code of --final-exit"))
 	case r.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || len(r.GetSkipped()) == 0 || t.progress.GetMaySkip() == 0:
 		return ""
 	}

@@ -38,19 +38,20 @@ func (p phase) ended() bool  { return p >= committed }
 // task is an open task in memory.
 type task struct {
 	*Task
-	owner    *spender
-	progress *Progress
-	states   jobStates
-	live     map[uint32]liveJob // of exactly the running jobs
-	sources  []uint64
-	uploads  []string // that it reads as datasets
-	awaiting uint32   // its part of Queue.awaiting
-	depth    Depth    // likewise
-	sparse   bool
-	tree     bool
-	hardTime bool
-	dirty    []uint32 // pages of states that the current command has changed
-	touched  bool
+	owner     *spender
+	progress  *Progress
+	states    jobStates
+	live      map[uint32]liveJob // of exactly the running jobs
+	sources   []uint64
+	uploads   []string // that it reads as datasets
+	awaiting  uint32   // its part of Queue.awaiting
+	depth     Depth    // likewise
+	sparse    bool
+	tree      bool
+	hardTime  bool
+	finalExit uint32
+	dirty     []uint32 // pages of states that the current command has changed
+	touched   bool
 }
 
 // admit brings an open task into memory, with every job's state zero.
@@ -64,7 +65,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 			Preview: spec.GetProgram().GetPreview(),
 		},
 		owner: q.user(info.GetUser()), progress: p, sparse: info.GetSparse(),
-		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "" && !info.GetUnplanned(), hardTime: spec.GetHardTime(),
+		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "" && !info.GetUnplanned(), hardTime: spec.GetHardTime(), finalExit: spec.GetFinalExit(),
 	}
 	if !t.sparse {
 		t.states = jobStates{{states: make([]state, t.Jobs)}}

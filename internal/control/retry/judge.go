@@ -10,9 +10,6 @@ import (
 	"example.org/tess/api"
 )
 
-// ExitFinal is how a program says that it would fail alike on any machine, so that its job is not tried again.
-const ExitFinal = 86
-
 // A Past is what the log has of a job that is whole, or of one piece of it. Any number of its attempts may be live.
 type Past struct {
 	Own    []*api.Attempt // the piece's, oldest first
@@ -51,8 +48,6 @@ func (p *Past) Judge(r *api.Report) *api.Report {
 		r = Recast(r, api.Cause_CAUSE_SPARED, fmt.Sprintf("%.200s%s", r.GetReason(), why))
 		r.Usage = cmp.Or(r.GetUsage(), &api.Usage{})
 		r.Usage.FailedEnd = r.GetUsage().GetNextStep() + 1
-	case c == api.Cause_CAUSE_PROGRAM && r.GetExitCode() == ExitFinal:
-		return Recast(r, api.Cause_CAUSE_INPUT_UNAVAILABLE, r.GetReason()) // the one logged outcome that fails a job at once
 	case c == api.Cause_CAUSE_PROGRAM && p.Returned && p.ReturnLeases() > 0 && p.failedAtSite(p.attempt(r.GetId())):
 		return Recast(r, api.Cause_CAUSE_REPEATED, fmt.Sprintf("%.900s; it had failed at that site before, so it keeps its try for another machine", r.GetReason()))
 	case c == api.Cause_CAUSE_UNEXPLAINED && r.GetUsage().GetSavedS() <= p.SavedS:

@@ -32,6 +32,8 @@ func checkChain(spec *api.TaskSpec) error {
 	case spec.GetHardTime() && spec.GetNeeds().GetTimeS() == 0 &&
 		!slices.ContainsFunc(spec.GetJobs(), func(job *api.JobSpec) bool { return job.GetNeeds().GetTimeS() > 0 }):
 		return invalid("--hard-time needs --time")
+	case spec.GetFinalExit() > 255:
+		return invalid("--final-exit is an exit code, from 1 to 255")
 	case len(inputs) == 0:
 		return nil
 	}

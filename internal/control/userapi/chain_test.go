@@ -115,6 +115,24 @@ func TestChains(t *testing.T) {
 		}
 	})
 
+	t.Run("an exit code is final only if the task says so", func(t *testing.T) {
+		g := all.with(t)
+		for final, tries := range map[string]int{"0": 3, "87": 3, "86": 1} {
+			task := g.Run("submit", "--final-exit", final, "--", "sh", "-c", "exit 86")
+			g.refuses("code 86", "wait", task)
+			failed := 0
+			for _, a := range must(g.Admin.Job(t.Context(), g.id(task), 0))(t).GetAttempts() {
+				if a.GetOutcome() == api.Outcome_OUTCOME_FAILED {
+					failed++
+				}
+			}
+			if failed != tries {
+				t.Errorf("with --final-exit %s, %d attempts are shown as failed, want %d", final, failed, tries)
+			}
+		}
+		g.refuses("from 1 to 255", "submit", "--final-exit", "256", "--", "true")
+	})
+
 	t.Run("a task file names what datasets list", func(t *testing.T) {
 		g := all.with(t)
 		source := first(g, good, "--count", "2", "--wait")

@@ -27,7 +27,7 @@ RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
 READS = "tess_reads"
 BRINGS = "tess_brings"  # an attribute of a call, with the paths that it takes to its job or home
 MOST_READ = 16 << 20  # bytes of input files that go home with a witness
-EXIT_FINAL = 86  # the grid does not try such a job again
+EXIT_FINAL = 86  # given as --final-exit, so the grid does not try such a job again
 _TRACES = "tess=trace"  # the tag of the pilots that do
 # glibc then keeps the memory of one chunk's arrays for the next, and a set of texts has one order in all jobs.
 _VARIABLES = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20), "PYTHONHASHSEED": "0"}
@@ -115,7 +115,8 @@ def traced(options: Mapping[str, Any]) -> dict[str, Any]:
     env, require = options.get("env") or {}, options.get("require") or []
     if str(env.get("TESS_TRACE")) == "0" or "TESS_LEDGER" in env:
         raise UsageError("a Python function must be traced, so leave TESS_TRACE and TESS_LEDGER out of env=")
-    return {"env": {**_VARIABLES, "TESS_LEDGER": "1", **env}, "require": [*paths(require), _TRACES]}
+    env = {**_VARIABLES, "TESS_LEDGER": "1", **env}
+    return {"env": env, "require": [*paths(require), _TRACES], "final_exit": EXIT_FINAL}
 
 
 def pickled(work: Work, send: list[str], repeatable: bool = False) -> tuple[sending.Sent, dict[str, bytes]]:

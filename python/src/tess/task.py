@@ -185,6 +185,7 @@ class Options(Inputs, total=False):
     stay_up: bool
     merge: str | Sequence[Word]
     keep_steps: bool
+    final_exit: int
     checkpoint: str
     save_signal: str
 
