@@ -2,19 +2,25 @@
 
 import ast
 import collections
+import contextlib
+import functools
 import graphlib
 import json
+import os
 import pickle
+import random
 import re
 import subprocess
 import sys
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec
 from pathlib import Path
 
 import numpy as np
 import pytest
 from conftest import count
+from numpy.random import default_rng
 
 import tess
 from tess import joins, results, witness
@@ -242,3 +248,125 @@ def test_the_modules_import_each_other_in_no_circle():
 
     graph = {file.stem: set(imported(file)) for file in Path(tess.__file__).parent.glob("*.py")}
     assert {*graphlib.TopologicalSorter(graph).static_order()} == graph.keys()
+
+
+def by_event(events):
+    return tess.Sum(sum(np.random.default_rng(n).random(n % 3).sum() for n in events.number.tolist()))
+
+
+def of_root(make):
+    def fn(events, chunk):
+        rng = make(__import__("ROOT"), chunk)
+        return tess.Sum(sum(rng.Gaus() for _ in range(len(events))))
+
+    return fn
+
+
+ONE_SEED = {
+    "constant": lambda events: tess.Sum(np.random.default_rng(42).random(len(events)).sum()),
+    "by file": lambda events, chunk: tess.Sum(default_rng(len(chunk.path)).random(len(events)).sum()),
+    "replicas": lambda events: tess.Sum([default_rng(i).poisson(1, len(events)).sum() for i in range(5)]),
+    "numpy's": lambda events: tess.Sum(np.random.seed(1) or np.random.rand(len(events)).sum()),
+    "Python's": lambda events: tess.Sum(sum(random.Random(1).choices([0, 1], k=len(events)))),
+    "ROOT's default": of_root(lambda root, chunk: root.TRandom3()),
+    "ROOT's": of_root(lambda root, chunk: root.gRandom.SetSeed(7) or root.gRandom),
+}
+OWN_SEEDS = {
+    "variations": lambda events: tess.Sum(len(events) * default_rng(42).normal(1, 0.1, 20)),
+    "by range": lambda events, chunk: tess.Sum(default_rng(chunk.seed).random(len(events)).sum()),
+    "by the system": lambda events: tess.Sum(default_rng().random(len(events)).sum()),
+    "by event": by_event,
+    "ROOT by range": of_root(lambda root, chunk: root.TRandom3(chunk.seed)),
+    "ROOT by the system": of_root(lambda root, chunk: root.TRandom3(0)),
+}
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("name", [*ONE_SEED, *OWN_SEEDS])
+def test_ranges_may_not_give_their_events_the_same_random_numbers(name):
+    setup = (lambda: __import__("ROOT").gROOT) if "ROOT" in name and pytest.importorskip("ROOT") else None
+    task = tess.map((ONE_SEED | OWN_SEEDS)[name], "tree", columns="number", entries_per_step=500, setup=setup)
+    with pytest.raises(tess.TaskFailed, match="from the same seed") if name in ONE_SEED else contextlib.nullcontext():
+        task.result()
+
+
+@pytest.mark.xfail(reason="5050: only some generators show their seeds", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.usefixtures("grid")
+def test_nor_with_a_generator_whose_seed_is_not_seen():
+    with pytest.raises(tess.TaskFailed):
+        tess.map(lambda events: tess.Sum(np.random.RandomState(1).rand(len(events)).sum()), "tree").result()
+
+
+@pytest.mark.xfail(reason="3325: chunk.seed has 32 bits", raises=AssertionError, strict=True)
+def test_no_two_ranges_share_a_seed():
+    assert tess.Chunk(file_seed=1, first=0).seed != tess.Chunk(file_seed=0, first=2654435761).seed
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("look", [lambda: os.path.expandvars("$YEAR/cuts"), lambda: os.getenv("year".upper())])
+def test_a_variable_is_missed_however_the_function_spells_it(monkeypatch, look):
+    monkeypatch.setenv("YEAR", "2018")
+    task = tess.map(lambda events: {look()}, "tree", check=False)
+    with pytest.raises(tess.TaskFailed, match="lacks the variable YEAR"):
+        task.result()
+
+
+def test_tables_with_other_columns_are_not_joined_end_to_end():
+    pd = pytest.importorskip("pandas")
+    a, b, c = (joins.Part(pd.DataFrame([[1, 2]], columns=list(names)), "Concat") for names in ("xy", "yx", "xz"))
+    assert joins.join(a, b).value.to_dict("list") == {"x": [1, 2], "y": [2, 1]}
+    with pytest.raises(tess.command.Refusal, match="columns differ"):
+        joins.join(a, c)
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize("seed", [lambda events: (events[0], None)[1], lambda _: list(os.urandom(8))])
+def test_a_kept_total_of_random_numbers_is_refused_though_their_seed_is_the_systems(seed, is_emptied):
+    """The first kind cannot be called for no events, and the seeds of the second cannot be given again."""
+
+    def fn(events):
+        sums[:] = sums * (not is_emptied) + default_rng(seed(events)).random((len(events), 3)).sum(axis=0)
+        return tess.Sum(sums)
+
+    sums = np.zeros(3)
+    with contextlib.nullcontext() if is_emptied else pytest.raises(tess.TaskFailed, match="earlier calls have left"):
+        assert (abs(tess.map(fn, "tree", entries_per_step=500).result() - 1900) < 200).all()
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_reduce_of_the_users_does_not_excuse_a_kept_total():
+    cutflow = collections.Counter()
+    with pytest.raises(tess.TaskFailed, match="what earlier calls have left behind"):
+        tess.map(lambda events: cutflow.update(all=len(events)) or cutflow, "tree", reduce=lambda a, b: a + b).result()
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_function_may_keep_threads_and_a_table_that_it_loads_once():
+    pool, table = functools.cache(lambda: ThreadPoolExecutor(1)), []
+
+    def fn(events):
+        table[:] = table or [2]
+        return tess.Sum(pool().submit(len, events).result() * table[0])
+
+    assert tess.map(fn, "tree", check=60).result() == 7600
+    with pytest.raises(tess.UsageError):
+        tess.map(fn, "tree", deliver="")
+
+
+def test_evidence_of_other_releases_is_read():
+    seen = dict.fromkeys(("where", "entries", "events", "answer", "reached", "probes", "seconds", "machine", "chunk"))
+    of_07 = {name: set() for name in ("lacks", "import_lacks", "reached", "gaps", "optional", "columns")}
+    assert witness.Evidence.loads(pickle.dumps(of_07 | {"witnesses": [seen]})) == witness.Evidence()
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("kind", ["TRandomMixMax", "TRandomRanluxpp", "TRandom1"])
+def test_roots_shared_generator_may_be_of_any_class(kind):
+    def setup():
+        root = __import__("ROOT")
+        root.gRandom = kept[0] = getattr(root, kind)(1234)
+
+    kept = [pytest.importorskip("ROOT") and None]
+    with tess.Executor(setup=setup, memory="1GB") as grid:
+        assert SHARED in str(grid.submit(lambda: __import__("ROOT").gRandom.Rndm()).exception())

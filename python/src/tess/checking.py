@@ -72,14 +72,17 @@ def seconds_of(check: bool | float) -> float:
     return SECONDS if check is True else check
 
 
-def lacking(evidence: Evidence, paths: Iterable[str], variables: set[str]) -> str:
-    """Say what a job looked for that the session has. `variables` has those that the code names."""
+def lacking(evidence: Evidence, paths: Iterable[str], variables: Mapping[str, bool]) -> str:
+    """Say what a job looked for that the session has. A package's variable counts only if the code names it."""
     for path in paths:
         is_listed = any(inode and os.path.dirname(path) == os.path.dirname(where) for where, _, inode in evidence.lacks)
         if is_listed:
             return f"the job cannot see {path}, which is here in a folder that it listed: put that folder in send="
         return f"the job cannot see {path}, which it looked for and is here: put it in send="
-    for name in sorted(name for name in evidence.variables & variables if not _STARTING.fullmatch(name)):
+    wanted = (
+        name for name in evidence.variables & variables.keys() if variables[name] or name in evidence.own_variables
+    )
+    for name in sorted(name for name in wanted if not _STARTING.fullmatch(name)):
         return f"the job lacks the variable {name}, which it looked for and is set here: put it in env="
     return ""
 

@@ -59,7 +59,7 @@ class _Future(Future[Any]):
 class _Waiting(NamedTuple):
     future: _Future
     classes: dict[str, type]
-    variables: set[str]
+    variables: dict[str, bool]
     inputs: Sequence[str]
 
     def value(self, output: bytes, job: str) -> Any:

@@ -11,7 +11,7 @@ import os
 import pickle
 import random
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -107,13 +107,13 @@ def mark(one: Any) -> Callable[[], bool]:
 
 
 @contextmanager
-def noting_entropy() -> Iterator[list[int]]:
-    """Yield a list that grows whenever numpy or `secrets` takes a seed from the system, so that no run can repeat."""
-    taken, real = list[int](), vars(random)["_urandom"]
+def noting_entropy(earlier: Iterable[bytes] = ()) -> Iterator[list[bytes]]:
+    """Yield a list of the seeds that numpy or `secrets` takes from the system. They first get the `earlier` ones."""
+    taken, real, left = list[bytes](), vars(random)["_urandom"], iter(earlier)
 
-    def noting(size: int) -> object:
-        taken.append(size)
-        return real(size)
+    def noting(size: int) -> bytes:
+        taken.append(seed if len(seed := next(left, b"")) == size else real(size))
+        return taken[-1]
 
     vars(random)["_urandom"] = noting
     try:

@@ -12,10 +12,11 @@ import sys
 import time
 import zlib
 from collections.abc import Callable, Container, Iterable, Iterator
+from contextlib import suppress
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
-from tess import comparing, generators, receiving, settings
+from tess import comparing, generators, receiving, seeds, settings
 from tess.command import Refusal
 
 _SCALARS = {int, float, bool, str, bytes, type(None)}
@@ -84,9 +85,10 @@ class Guard:
         self._marks: list[tuple[str, Callable[[], bool]]] = []
         self._watch(found)
         self._print = hash(tuple(map(_print_of, found)))
+        self._seedings = seeds.Seedings(got.own) if got.value.reading and got.value.check else None
         self.seconds = 0.0  # of the latest call
         got.importer.on_import = self._imported
-        got.ledger.begin()
+        got.ledger.begin(got.own)
 
     def _watch(self, found: Iterable[object]) -> None:
         new = {id(item): item for item in found if _kind_of(type(item)) and id(item) not in self._given}
@@ -100,7 +102,7 @@ class Guard:
         if {"seed", "SetSeed"} & set(code.co_names):
             self._marks += [(name, generators.mark(one)) for name, one in self._shared.items()]
 
-    def call(self, function: Callable[[], Any]) -> Any:
+    def call(self, function: Callable[[], Any], entropy: Iterable[bytes] = ()) -> Any:
         self._shared = dict(generators.shared(self._got.plan.uses_root or settings.is_started("ROOT")))
         self._given.update(map(id, self._shared.values()))
         if not self._got.plan.uses_random:  # packages draw the names of temporary files from it
@@ -108,7 +110,10 @@ class Guard:
         named = [(type(one).__name__, one) for key, one in self._generators.items() if key not in self._given]
         named += self._shared.items()
         self._marks, began = [(name, generators.mark(one)) for name, one in named], time.monotonic()
-        answer = function()
+        if self._seedings:
+            self._seedings.begin(self._shared)
+        with generators.noting_entropy(entropy) as self._entropy:
+            answer = function()
         self.seconds = time.monotonic() - began
         for name in (name for name, was_drawn_from in self._marks if was_drawn_from()):
             raise self._refusal("draws from " + "the session's " * (name not in self._shared) + name, name)
@@ -139,10 +144,30 @@ class Guard:
         how = "def fn(events, chunk)" if self._got.value.reading else "another seed as an argument of each call"
         return Refusal(f"the function {what}, a random generator that jobs cannot share. {edit}, and give it {how}")
 
-    def check_state(self, answer: object, again: Callable[[], Any]) -> None:
+    @property
+    def has_seeded(self) -> bool:
+        return bool(self._seedings and self._seedings.end)
+
+    def check_seeds(self, half: Callable[[], Any]) -> None:
+        """See seeds.py. `half` calls the function for the later half of the events that it has just had."""
+        seen, has_run = self._seedings, None
+        assert seen and seen.end
+        starts, end = seen.starts, seen.end()
+        with suppress(Exception):  # it may need the events that are left out
+            has_run = self._repeats.run(self.seconds, lambda: [self.call(half)])
+        if has_run and seen.starts != starts:
+            self._seedings = None  # its seeds follow the range, so it need not be watched
+        elif has_run and seen.end() != end:
+            raise Refusal(
+                "the function starts a generator from the same seed in several ranges, so their events would get the "
+                "same random numbers. Use chunk.rng, or seed it with chunk.seed, and give it def fn(events, chunk)"
+            )
+
+    def check_state(self, answer: object, again: Callable[[], Any], for_none: Callable[[], Any]) -> None:
         """If the latest call has changed anything that outlives it, see whether the same events now give more or less.
 
-        Mostly a cache has been filled, and they give the same. A time or a random number differs by no steady step.
+        Mostly a cache has been filled, and they give the same, since numpy's seeds from the system are given again.
+        A time or another random number differs by no steady step. A total of those shows in the answer for no events.
         """
 
         def has_changed() -> bool:
@@ -150,15 +175,24 @@ class Guard:
             before, self._print = self._print, hash(tuple(map(_print_of, found)))
             return before != self._print
 
+        def left_over() -> dict[str, float]:
+            with suppress(Exception):  # it may need an event
+                return comparing.totals(self.call(for_none))
+            return {}
+
         def repeat() -> None:
-            first = comparing.totals(answer)
-            with generators.noting_entropy() as taken:
-                if (second := comparing.totals(self.call(again))) == first or taken:
-                    return
-            third = comparing.totals(self.call(again))
+            first, entropy = comparing.totals(answer), self._entropy
+            if (second := comparing.totals(self.call(again, entropy))) == first or self._entropy != entropy:
+                return
+            third = comparing.totals(self.call(again, entropy))
+            before, still = left_over(), left_over()
+            self.call(again, entropy)
+            after = left_over()
+            self.call(again, entropy)  # since the answer may be an object that each call fills anew
             for way in sorted(first):
-                a, b, c = (totals.get(way, 0) for totals in (first, second, third))
-                if not math.isclose(a, b, rel_tol=1e-7) and (b == c or math.isclose(b - a, c - b, rel_tol=1e-4)):
+                a, b, c, *nones = (one.get(way, 0) for one in (first, second, third, before, still, after))
+                is_steady = b == c or math.isclose(b - a, c - b, rel_tol=1e-4) or nones[0] == nones[1] != nones[2]
+                if is_steady and not math.isclose(a, b, rel_tol=1e-7):
                     raise Refusal(
                         f"{way} depends on what earlier calls have left behind, so events would not count exactly "
                         "once. Make what the function fills anew in each call, and not in a global or an attribute"

@@ -176,6 +176,8 @@ def _concatenated(a: Any, b: Any, where: str) -> Any:
     if packages == {"numpy"}:
         return (np.ma if np.ma.isMaskedArray(a) or np.ma.isMaskedArray(b) else np).concatenate([a, b])
     if packages == {"pandas"}:
+        if list(map(set, a.axes[1:])) != list(map(set, b.axes[1:])):  # pandas would fill the gaps with NaN
+            refuse(where, "a table whose columns differ between ranges: give each the same, as with reindex(columns=)")
         return sys.modules["pandas"].concat([a, b], ignore_index=a.index.dtype.kind == "i" and not a.index.name)
     if "awkward" not in packages:
         refuse(where, f"a {type(a).__name__} in one range and a {type(b).__name__} in another: return one kind")

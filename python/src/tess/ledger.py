@@ -9,7 +9,8 @@ import re
 import sys
 import tempfile
 import time
-from collections.abc import Iterable, Iterator, Sequence
+import traceback
+from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, TypeAlias
 
@@ -27,6 +28,7 @@ _PROBED = re.compile(r"/(\.[^./][^/]*|__pycache__|matplotlibrc|rootlogon\.(C|py)
 _COMPILED = re.compile(r"\.(pyc|so|pcm|nb[ci])$|_(C|cc|cpp|cxx|h)\.d$|/AutoDict_")
 # These list a folder for a pattern, a module or a mount, and not for all that is in it.
 _SEARCHERS = re.compile(r"glob |tess\.places |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)")
+_LOOKERS = "os", "posixpath", "collections.abc", "string"  # which look up variables for their callers
 
 
 class Ledger:
@@ -47,18 +49,19 @@ class Ledger:
         self._listed_at_starts = {layout.working, *(os.path.dirname(p) for p in layout.sent if p.endswith(".py"))}
         self._has_begun, self._made_ns = False, time.time_ns() - 10**8  # a file's clock ticks coarsely
         self._set_up: dict[str, object] = {}  # the stamps of the files that were written before the first call
-        self.variables = set[str]()  # those of the environment that were looked for in vain
+        self.variables = set[str]()  # those of the environment that were looked for in vain,
+        self.own_variables = set[str]()  # and those of them that own code looked for
         self.is_traced, self.gap = self._file.startswith("/"), ""
         self.lacks(forget=True)
         sys.addaudithook(self._audit)
         sys.meta_path.append(self)
 
-    def begin(self) -> None:
+    def begin(self, own: Container[str]) -> None:
         """From now on the function runs, and a listing counts whoever makes it. ROOT makes some as it starts."""
         self._anew()
         self._has_begun = True
         self._set_up = {path: _stamp(path) for kind, path in self._records if kind == "W"}
-        missed, look_up = self.variables, type(os.environ).__getitem__
+        missed, by_own, look_up = self.variables, self.own_variables, type(os.environ).__getitem__
 
         class Environment(type(os.environ)):  # type: ignore[misc]
             def __getitem__(self, name: str) -> str:
@@ -66,6 +69,11 @@ class Ledger:
                     return look_up(self, name)
                 except KeyError:
                     missed.add(name)
+                    callers = (
+                        frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(sys._getframe(1))
+                    )
+                    if next((module for module in callers if module not in _LOOKERS), "") in own:
+                        by_own.add(name)
                     raise
 
         os.environ.__class__ = Environment

@@ -26,6 +26,7 @@ T = TypeVar("T")
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 # The options of submit that a map sets itself, or that mean nothing for one.
 _NOT_TAKEN = {"output", "entries", "stream", "stay_up", "merge", "count", "slices", "checkpoint", "save_signal", "file"}
+_NOT_TAKEN |= {"final_exit"}
 MOST_FORKS = 256
 MOST_COLUMN_BYTES = 64 << 10
 
@@ -152,7 +153,7 @@ class MapTask(Task, Generic[T]):
             return results
         caller = _callers.get(self.id)
         unseen = caller.unseen(evidence.lacks) if caller else ledger.unseen(evidence.lacks)
-        wrong = checking.lacking(evidence, unseen, caller.variables if caller else set())
+        wrong = checking.lacking(evidence, unseen, caller.variables if caller else {})
         verdict = caller.verdict(self.id, evidence) if caller and not wrong else checking.Verdict(wrong)
         if wrong := verdict.wrong or verdict.kept or min(evidence.faults, default=""):
             raise TaskFailed(f"the result of task {self.id} may be wrong, since {wrong}")

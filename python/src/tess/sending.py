@@ -170,7 +170,7 @@ class Sent(NamedTuple):
     data: bytes  # what receiving.loads takes
     classes: dict[str, type]  # those that are in it, by their ids
     plan: Plan
-    variables: set[str]  # those of the session's environment that the code names, and its imports do not set
+    variables: dict[str, bool]  # those of the session's environment that imports do not set, and if the code names each
 
 
 def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has_setup: bool = False) -> Sent:
@@ -199,5 +199,5 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has
         subclasses = sorted(load.subclasses, key=lambda pair: (order.get(id(pair[0]), ""), repr(pair[0])))
         pickler.dump((last, subclasses))
         pickler.dump(pickler.script.copy())
-    variables = (load.reach.texts & os.environ.keys()) - plan.environment.keys()
+    variables = {name: name in load.reach.texts for name in os.environ.keys() - plan.environment.keys()}
     return Sent(out.getvalue(), pickler.classes, plan, variables)

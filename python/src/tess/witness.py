@@ -43,7 +43,8 @@ class Evidence:
 
     lacks: set[Lack] = field(default_factory=set)
     import_lacks: set[Lack] = field(default_factory=set)  # which count for less, since the caller's values are sent
-    variables: set[str] = field(default_factory=set)  # those of the environment that a job lacked
+    variables: set[str] = field(default_factory=set)  # those of the environment that a job lacked,
+    own_variables: set[str] = field(default_factory=set)  # and those of them that own code looked for
     witnesses: list[Witness] = field(default_factory=list)
     gaps: set[str] = field(default_factory=set)
     optional: set[str] = field(default_factory=set)  # the optional columns,

@@ -98,7 +98,8 @@ def _report(got: receiving.Received | None, _kind: object, error: BaseException,
 
 
 def _noted(got: receiving.Received) -> Evidence:
-    return Evidence(got.ledger.lacks(), got.ledger.imported, got.ledger.variables, gaps={got.ledger.gap})
+    ledger = got.ledger
+    return Evidence(ledger.lacks(), ledger.imported, ledger.variables, ledger.own_variables, gaps={ledger.gap})
 
 
 def _usage() -> tuple[float, int]:
@@ -185,8 +186,11 @@ class _Mapper:
                 part = self._watch(events, start, evidence)
             else:
                 part = self._guard.call(functools.partial(self._part, events, start))
-            if first < last:  # the function may use the object again
+            if first < last or self._guard.has_seeded:  # the function may use the object again
                 part = part._replace(value=results.Reader(results.dumps(part.value), self._got.classes).load())
+            if self._guard.has_seeded and len(events) > 1:
+                middle = start + len(events) // 2
+                self._guard.check_seeds(functools.partial(self._part, self._reader.read(middle, first), middle))
             yield part
 
     def _chunk(self, first: int, count: int) -> chunk.Chunk:
@@ -216,7 +220,11 @@ class _Mapper:
                 where = f"entries {first} to {first + count} of {unquote(self._step.url.rpartition('/')[2])}"
                 about = results.dumps(part.value), reached, probes, seconds, witness.machine(), ways
                 evidence.add(Evidence(witnesses=[Witness(where, count, given, *about)]))
-        self._guard.check_state(part.value, lambda: self._part(self._reader.read(first, first + count), first).value)
+        self._guard.check_state(
+            part.value,
+            lambda: self._part(self._reader.read(first, first + count), first).value,
+            lambda: self._part(self._reader.read(first, first), first).value,
+        )
         return part
 
 

@@ -1,0 +1,60 @@
+# Fifty everyday functions, by someone who had read only the manual
+
+## Method
+
+An independent model tester read the README and the physicists' pages, and then wrote all 50 functions before running any. The package came from a wheel, and the grid had twelve pilots on one machine.
+The data were toy files of 18,000 events for each sample, which maps cut into six ranges. Each answer was compared with a direct call on all the events, to 2 parts in 10,000 and with histograms' errors.
+Those that draw from `chunk` were instead tested for repeated numbers or for their spread. The tester had also read the project's design notes, which do not describe these rules.
+
+| Where | Functions | Of |
+|---|---|---|
+| Scripts with numpy | 22 | Weighted masses, systematics, cutflows, scale factors, extremes, selected events, smearing, bootstraps, toys, helpers in modules, arguments, variables, files |
+| Scripts with ROOT | 11 | Histograms, profiles, efficiencies, RDataFrame with C++, TRandom3, TF1, toy fits, tables in files |
+| Jupyter kernels | 14 | hist, pandas, XGBoost, scikit-learn, iminuit, scipy, matplotlib, a cell that changes a cut |
+| law | 3 | A skim, histograms that require it, toys with two outputs |
+
+## The first run
+
+| Outcome | Count |
+|---|---|
+| As the direct run | 48 |
+| Refused with cause | 1 |
+| Refused or warned of without cause | 0 |
+| Different, with no word | 1 |
+
+The refused one filled toys with `FillRandom("gaus")` and fitted them with `Fit("gaus")`, two to a job. ROOT's fit changes the global function that the next toy is drawn from: called twice with one seed at home, it gave -0.025 and -0.051.
+The message names state that is kept between calls, but it cannot name that function.
+
+The different one filled a cutflow with `Fill(label, count)`. Its contents were right. Its errors were 7,348 where the direct run had 18,000, because ROOT takes each count for one weight.
+Neither error means anything, and a loop over the same ranges at home would give the grid's. It is the function that does not add up, which tess no longer [tries](declared-joins.md), so it was not changed.
+
+## Looking for trouble
+
+`reuse=` was right in six runs with a changed file, global, module's constant or dictionary, and after a sample. A map that failed at random, and lost a third of its pilots, had every event once, as had its two partial results.
+
+Then came 46 functions that were written to go wrong. 25 were refused, 13 were right, and 8 differed in silence:
+
+| Function | Now |
+|---|---|
+| A fixed seed in the function, in three ways | Refused: [5050](bugs/5050-fixed-seed-in-every-range.md) |
+| A slow one that expands `$YEAR` | Refused: [5052](bugs/5052-variable-with-a-built-name.md) |
+| Tables with other columns | Refused: [5053](bugs/5053-tables-with-other-columns.md) |
+| `tess.Sum` of `np.histogram` with no `range=` | Unchanged. Only the counts are returned, so nothing shows that the bins differ. The manual names it. |
+| `tess.Max` of a NaN from an empty range | Unchanged. The result is NaN, as numpy's would be. |
+| An argument changed in place, with `chunksize=2` | Unchanged. Calls of one job share it, as in a `ProcessPoolExecutor`. |
+
+Reading the removed tests found one more, [5051](bugs/5051-kept-total-of-random-numbers.md).
+
+## Ten fresh functions, after the fixes
+
+Three were right, six were refused with cause, and none without. One was silently wrong: pandas' `sample(random_state=1)` picked the same places in every range. That is what stays of 5050.
+
+## The removed tests
+
+Of the tests that changed since 0.8, those of the trials of sums, the tracking of generators and jobs without a tracer went with their features, and the rules' tests are as strict for what is left.
+Seven checks had gone without cause, and are back: a kept total of random numbers, a kept total under `reduce=`, a function that keeps threads, a table loaded once, an empty `deliver=`, evidence of 0.7, and a `gRandom` of another class.
+Only the first failed. Two losses are by design: a mean or a constant in `tess.Sum` is believed, and a comparison that cannot be made warns only with `check=SECONDS`.
+
+## Size
+
+A search for names that are used once found nothing dead in the package. What would bring it under 5,500 lines is giving up settings that are now sent (`assigned.py`, `effects.py`, `settings.py`, `kept.py`: 680 lines), and more besides, so it was left.
