@@ -48,6 +48,7 @@ Reading the removed tests found one more, [5051](bugs/5051-kept-total-of-random-
 ## Ten fresh functions, after the fixes
 
 Three were right, six were refused with cause, and none without. One was silently wrong: pandas' `sample(random_state=1)` picked the same places in every range. That is what stays of 5050.
+The fifty were run again too, with the outcomes of the first run.
 
 ## The removed tests
 

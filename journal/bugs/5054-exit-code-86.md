@@ -1,6 +1,6 @@
 # Exit code 86 failed any program's job at once
 
-**Found by** a model reviewer, before the release.
+**Found by** a review, before the release.
 
 **How it showed.** A program that happened to exit with 86 got no further try, and `tess show` called its attempt "input unavailable".
 
