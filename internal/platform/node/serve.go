@@ -44,7 +44,9 @@ func (n *Node) Guard(h http.Handler, a auth.Audience, roles ...api.Role) http.Ha
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		claims, err := n.Authorize(auth.Bearer(r), a, roles...)
 		if err == nil && a != auth.Control {
-			err = n.CheckCaller(r.Context(), claims)
+			if err = n.CheckCaller(r.Context(), claims); err != nil { // a connection keeps its certificate, and the caller may have a new one by now
+				w.Header().Set("Connection", "close")
+			}
 		}
 		if err != nil {
 			_ = refusals.Write(w, r, err) // fails only if the caller has gone
