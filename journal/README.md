@@ -143,6 +143,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The logs of resumed and cancelled jobs](kept-logs.md)
 - [Waits that an ignored signal interrupts](ignored-signals.md)
 - [What a job can reach through its pilot's account](account-secrets.md)
+- [Which of a cloud's words are notice](cloud-notices.md)
+- [Pilots that the factory could not see, or took for waiting](batch-states.md)
 
 ## Commands and clients
 
@@ -162,6 +164,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [One way in, and one comparison with the session](one-comparison.md)
 - [Sending a function, or running the script again](script-again.md)
 - [No command prints a secret](secrets-in-output.md)
+- [One device flow for logins](device-flow.md)
 
 ## Testing and measuring
 
@@ -192,6 +195,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [An independent check of a whole analysis](analysis-check.md)
 - [The real night](real-night.md)
 - [Why real spreads of job lengths cost a sixth of the bound](real-spreads.md)
+- [Fifty everyday functions, by someone who had read only the manual](fifty-functions.md)
 
 ## The code
 
