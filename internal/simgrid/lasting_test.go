@@ -71,6 +71,7 @@ func lastingFaults() map[string]func(*fault) {
 		"a pilot cut from the stores":      part(one("pilot"), all("store")),
 		"a pilot left with one store":      part(one("pilot"), func(f *fault) []*machine { return f.all("store")[1:] }),
 		"a pilot cut from the caches":      part(one("pilot"), all("cache")),
+		"a pilot left with its relays":     part(one("pilot"), where(func(m *machine) bool { return m.Role == "cache" || m.Role == "store" })),
 		"a cache cut from the origins":     part(one("cache"), all("origin")),
 		"a relay cut from the centre":      part(one("relay"), in("")),
 		"a death": func(f *fault) {
@@ -124,7 +125,7 @@ func (g *grid) getsRoundAFault() {
 		}
 	}
 	patience := 10 * lease
-	if kind == "regions cut apart" || kind == "a pilot cut from the caches" { // a merge waits five leases for its parts, several times
+	if slices.Contains([]string{"regions cut apart", "a pilot cut from the caches", "a pilot left with its relays"}, kind) { // a merge waits five leases for its parts, several times
 		patience *= 3
 	}
 	g.within(patience, "every job ends", finish)
