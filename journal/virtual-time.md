@@ -1,0 +1,108 @@
+# The real servers run in virtual time
+
+## The problem
+
+Four simulators covered a fifth of the servers' code, and none ran `dispatch`, `relay`, `delivery`, the stores' repair or the pilot. Tests of real
+processes cover those, but with a lease of 2 seconds and links that lose nothing. An independent model tester found three collapses in 0.8.0 that need
+the real lease and an ordinary long link. A model reviewer's spike showed that the real servers can run under `testing/synctest`, but it patched
+Go's runtime, took its seams from global variables, had one fault at a time and lost no unsynced write.
+
+`internal/simgrid` is the result. [Its page](../internal/simgrid/README.md) says what it does and cannot do.
+
+## Decisions
+
+### Locks: mend them, and leave the runtime alone
+
+Virtual time stands still while a goroutine waits for a `sync.Mutex`. The spike made the runtime count that as idle, which any release of Go may break.
+Here 15 locks that are held during a wait became a `turn.Lock`, which is a semaphore. A watchdog on the real clock names the goroutines when time stands still.
+It goes by their states and not by a timeout, so a busy machine does not set it off.
+
+The spike knew of one such lock. Three more stopped runs, and the rest came from a search for waits between `Lock` and `Unlock`. Others surely remain on paths that no seed has taken.
+
+Two are in Go's own HTTP, and `simnet` gives way to those. Writes to an HTTP/2 connection never wait. Nor do those of an HTTP/1.1 client that is closing.
+My first rule for that let any write of 24 bytes through, which is TLS's last record. It failed in 2 seeds of 24, since that record waited behind a larger write.
+
+### Disks: watch the syncs, and pass no disk in
+
+| Option | Changes to the product | Covers |
+|---|---|---|
+| One interface for files, as configuration | About 165 calls in many packages | What has been converted, until somebody calls `os` again |
+| Only the interfaces that exist | Few | Raft's log, the stores' copy of it and their packs, but not identities, relays' ledgers or saves |
+| **A seccomp filter that hands each `fsync` to the test** | None | Every file |
+
+I built only the last. What a power cut leaves depends only on which syncs have returned, so reads and writes need no seam. It also makes syncs free.
+Copying a file at each sync would be quadratic for a log, so a folder is watched only for the half minute before its cut.
+The price is that a disk cannot be slow. That would have been hard anyway, since Pebble holds mutexes while it syncs.
+
+### Kills
+
+A goroutine cannot be killed, and a server that is cancelled stops in good order, which hides what a crash leaves. So the folder is copied while all goroutines wait,
+the node is cancelled, and the copy is put back. A matchmaker with a damaged database replaces its process by `exec`, which at first restarted the whole test.
+That is now a seam too, as is the pilot's host name: with one name for all, no job could prefer another machine.
+
+### Seeds do not replay exactly
+
+Go's `select`, maps and timers are random, and only a patched runtime can seed them. Even that diverged in the spike. A seed fixes the shape, the faults and the workloads,
+and a failed run keeps its history. That has been enough: seed 60, below, failed in all three runs, and each other failure was explained from its history alone.
+
+### Faults that last
+
+At first every fault ended. Reading `bugs/` for fixes to revert showed how many concern a fault that stays and leaves a way round it. Any of those passes once the fault has been mended.
+So every fourth seed now has one fault that is never mended. Nine of the ten catches below come from those.
+
+## Does it catch anything?
+
+### The three collapses
+
+Each was run on 0.8.0 with only the seams added. They are scaled down, and keep the ratio of bytes to a link's rate.
+
+| Test | On 0.8.0 | Now | CPU |
+|---|---|---|---|
+| 12 MB of bindings, at 1% loss | 48 of 192 jobs had started after 5 minutes. | Passes | 4 s |
+| A relay restarts, and uploads fill 60 kB/s | A living pilot lost its job. | Passes | 10 s |
+| A store returns to 300 MB of state | A submission was held once another store stopped. | Passes | 88 s |
+
+The second passed on 0.8.0 with 400 kB/s and 48 slots, and with outputs too small to be striped. Its renewals must outweigh their share of the link, so it has 256 slots and a very thin one.
+It shows the uploads' half of that fault. The restart of a relay alone would need thousands of pilots.
+
+The third passed on 0.8.0 twice, and I wrongly took the state for too small. The fault was my deadline's: it gathered evidence before it failed the run, and the late story finished first.
+The 86 seeds that had passed until then are not counted below.
+
+### Fixes reverted
+
+Few fixes still revert as patches, so I switched each off by hand. I chose them among the faults that the simulation has, and wrote the lasting faults after reading them. So this shows that it can catch these kinds.
+It is no estimate of the share of all bugs that it would find. Each catch's seed or kind of fault passes with the fix.
+
+| Bug | Result |
+|---|---|
+| [112](bugs/112-second-commit.md), a restore without the stores' log | Caught in the first run, with restores chosen as the fault. |
+| [118](bugs/118-four-of-five.md), no leader after a full stop | Caught in the first run, on 0.8.0. |
+| [124](bugs/124-leader-cut-from-stores.md) and [1906](bugs/1906-leader-cut-from-origin.md), a leader cut off from stores or origins | Both caught in the first run. |
+| [714](bugs/714-pilot-gets-nowhere.md), a pilot cut off from the stores | Caught in the first run. |
+| [1031](bugs/1031-large-packets.md) and [4322](bugs/4322-narrow-way-keeps-its-files.md), a leader or cache that loses large packets | Caught in the first and the third run. |
+| [1902](bugs/1902-regions-cut-apart-merge-loops.md), regions cut apart | Caught in the first run. |
+| [1904](bugs/1904-pilot-reaches-one-lone-store.md), a pilot with one lone store | Missed in 4 runs in which that store had partners, and then caught in the first without. |
+| [1908](bugs/1908-resume-on-a-cut-off-pilot.md), a save out of reach | Missed in 7 runs in which the pilot reached the stores, and then caught in the second without. |
+| [108](bugs/108-commit-on-old-receipts.md), [712](bugs/712-broken-upload-never-ends.md), 715, [1145](bugs/1145-first-matchmaker-not-readmitted.md), [1901](bugs/1901-store-cut-from-matchmakers.md), [1903](bugs/1903-region-cut-from-stores-keeps-jobs.md), [3110](bugs/3110-rename-not-synced.md), [4010](bugs/4010-cut-off-regional-stores-fail-jobs.md) | **Missed,** in 3 to 8 runs each. I did not find out why. Later fixes may cover some, and others may need larger outputs or rarer meetings of faults. |
+
+That is 10 of 18. I also took out three syncs, and ran seeds of power cuts alone. Without that of the stores' packs an output was lost in the first run, and without that of Raft's log no leader came back in the first.
+That of the stores' copy of the log was missed in 8, which had no restore to read it.
+
+## What it found
+
+**A pilot in a crash loop failed sound jobs** (seed 60, when there were 14 lasting faults). It died every few seconds, so it always had free slots, and was given the jobs that it had just lost.
+After 50 losses they failed, beside three sound pilots. A job now keeps away from a host on which it has been lost five times. Resting the pilot would not do, since each start is a new one.
+The pilot still takes five attempts from each job that it gets.
+
+Three failures were my scenario's, and are how tess is meant to work. A matchmaker's disk from before a restore must be emptied. A restore needs `--without` for a store that has no disk.
+No folder can be added while an origin is gone.
+
+It also showed a cost that breaks no promise: while two regions cannot reach each other, the users' stories take 25 minutes in place of 4, since merges wait for parts that they cannot get.
+
+## Fresh seeds
+
+Seeds are still being run.
+
+A seed costs 10 to 25 seconds of CPU, and the profile is flat: TLS handshakes take 11%, and `simnet` 5%. One thread is the cheapest, at 14 seconds against 18 with two.
+
+No simulator was deleted. Those of Raft and of the log's copy replay exactly and run far more faults a second, and `bench/virtual` runs nights that are a thousand times as large.
