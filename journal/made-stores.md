@@ -22,7 +22,7 @@ The leader knows which stores have joined, so the first needs no new state. A st
 The mark is a file in the folder, so the command needs no token and no leader, and a running store takes up a further disk at its next probe. It is removed once used, or it would speak for the folder after a disk had been mounted over it.
 
 An old copy of the folder can lie under the mount too, and it has an identity. So the leader keeps one fact, the mount point on which the store last ran, and refuses a store that has come out from under it. The store keeps the same fact for each `--disk`.
-Such a store serves until it reaches the leader, and then exits. An upload that it took meanwhile cannot commit on its receipt, since the leader never hears its report.
+Such a store serves until it reaches the leader, and then exits. An upload that it took meanwhile does not commit: the leader never hears its report, and [takes no word of a copy from under the mount](bugs/5037-commit-on-copies-under-a-mount.md).
 
 `tess up` promises that a node's `argv` works with its folder emptied. A flag in `argv` would have been missing from grids of 0.8 and unknown to their binary. So a store looks whether the `processes.json` of a local grid lists its folder.
 Nothing starts those at boot. The rule on mounts still holds for them.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/receipts"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
@@ -22,6 +24,7 @@ type copies struct {
 	auditor   *auditor
 	directory func() *api.Directory
 	stalled   func() bool // whether the leader tells nothing for want of stores
+	registry  func() *registry.State
 	spare     spareTicket
 }
 
@@ -91,14 +94,23 @@ func (c *copies) receipts(nodes func() []*api.NodeState) *receipts.Checker {
 		Holds: func(ctx context.Context, stores []*api.Node, ids []storeclient.ID) map[string]storeclient.Holding {
 			ctx, cancel := context.WithTimeout(ctx, liveness.Patience(c.directory().Lease()))
 			defer cancel()
-			return c.auditor.stores.Holds(ctx, c.auditor.token(), stores, ids)
+			return lasting(c.registry(), c.auditor.stores.Holds(ctx, c.auditor.token(), stores, ids))
 		},
 		AskThrough: func(ctx context.Context, stores []*api.Node, others []string, ids []storeclient.ID) map[string]storeclient.Holding {
 			ctx, cancel := context.WithTimeout(ctx, liveness.Patience(c.directory().Lease()))
 			defer cancel()
-			return c.auditor.stores.AskThrough(ctx, c.auditor.token(), stores, others, ids)
+			return lasting(c.registry(), c.auditor.stores.AskThrough(ctx, c.auditor.token(), stores, others, ids))
 		},
 	}
+}
+
+// lasting leaves out the word of stores whose copies a mount is going to hide, as if they were silent.
+func lasting(grid *registry.State, answers map[string]storeclient.Holding) map[string]storeclient.Holding {
+	for _, answer := range answers {
+		maps.DeleteFunc(answer.Others, func(name string, _ []bool) bool { return grid.UnderItsMount(name, answer.Folders[name]) })
+	}
+	maps.DeleteFunc(answers, func(name string, h storeclient.Holding) bool { return grid.UnderItsMount(name, h.Folders[name]) })
+	return answers
 }
 
 func checkRequest(ctx context.Context, req *api.GridRequest) error {

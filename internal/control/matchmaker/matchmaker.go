@@ -103,7 +103,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle(path, forward.leaderOnly(onceKept(tail, h)))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
 	auditor := newAuditor(n, log, stores, func() *api.Directory { return m.registry.State().GetDirectory() })
-	kept := &copies{auditor: auditor, directory: auditor.directory, stalled: tail.Unkept}
+	kept := &copies{auditor: auditor, directory: auditor.directory, stalled: tail.Unkept, registry: m.registry.State}
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept})

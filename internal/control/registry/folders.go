@@ -16,6 +16,7 @@ import (
 // and `tess store init`. Each is spent by the join that it allows, so a command that is repeated at boot has neither. A new token
 // says nothing of the folder, since it may have been put where the next boot reads it.
 // Without one of the two, a store is let in only with its identity, and not from under the mount on which it last ran.
+// One that has an identity serves before it is let in, so the leader takes no word of a copy from under that mount either.
 
 var errNotMade = errors.New("is not the folder in which this store last ran")
 
@@ -27,7 +28,7 @@ func (s *State) admitFolder(name string, now *api.ServerFolder) error {
 		if now.GetBlank() != "" && now.GetBlank() != was.GetBlank() { // the same one asks again if the answer was lost
 			return fmt.Errorf("%s %w, since it is empty. %s %[1]s", now.GetPath(), errNotMade, remedy)
 		}
-		if !was.GetEmpty() && bytes.Equal(was.GetPath(), now.GetPath()) && folder.Uncovered(string(was.GetMount()), string(now.GetMount())) {
+		if s.UnderItsMount(name, now) {
 			return fmt.Errorf("%s %w, since nothing is mounted at %s. %s %[1]s", now.GetPath(), errNotMade, was.GetMount(), remedy)
 		}
 	}
@@ -36,4 +37,10 @@ func (s *State) admitFolder(name string, now *api.ServerFolder) error {
 	}
 	s.Folders[name] = &api.ServerFolder{Path: now.GetPath(), Mount: now.GetMount(), Blank: now.GetBlank()}
 	return nil
+}
+
+// UnderItsMount reports whether a store has found a folder that the disk on which it last ran would hide.
+func (s *State) UnderItsMount(name string, now *api.ServerFolder) bool {
+	was := s.GetFolders()[name]
+	return !now.GetMade() && !was.GetEmpty() && bytes.Equal(was.GetPath(), now.GetPath()) && folder.Uncovered(string(was.GetMount()), string(now.GetMount()))
 }

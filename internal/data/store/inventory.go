@@ -42,7 +42,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		s.audited.Store(&audited)
 	}
 	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
-		Generation: s.generation(), Erred: s.erred()}
+		Generation: s.generation(), Erred: s.erred(), Folders: map[string]*api.ServerFolder{s.Name: s.FolderNow()}}
 	answer.Follows = s.follows(answer.Generation)
 	// A store that is about to drop its copies may be the only one to know what they still lack.
 	if r.URL.Query().Has("mend") || r.URL.Query().Has("verify") {
@@ -73,7 +73,10 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		beat.Moved()
 	}
 	if others := r.URL.Query()["ask"]; len(others) > 0 {
-		answer.Others = s.askFor(beat.Follow(r.Context()), others, ids)
+		answer.Others = map[string][]bool{}
+		for name, other := range s.askFor(beat.Follow(r.Context()), others, ids) {
+			answer.Others[name], answer.Folders[name] = other.Has, other.Folders[name]
+		}
 	}
 	if r.URL.Query().Has("brief") {
 		s.greetings.heard(auth.Caller(r.Context()).GetName(), r.URL.Query().Get("brief"))
@@ -123,15 +126,11 @@ func (s *server) ask(ctx context.Context, peers []*api.Node, ids []packs.ID) map
 }
 
 // askFor asks the named stores for a caller that cannot reach them. It leaves out those that are away, so that none is waited for.
-func (s *server) askFor(ctx context.Context, names []string, ids []packs.ID) map[string][]bool {
+func (s *server) askFor(ctx context.Context, names []string, ids []packs.ID) map[string]storeclient.Holding {
 	v := s.view.Load()
 	if v == nil {
 		return nil
 	}
 	peers := slices.DeleteFunc(slices.Clone(v.up), func(n *api.Node) bool { return !slices.Contains(names, n.GetName()) })
-	has := map[string][]bool{}
-	for name, answer := range s.ask(ctx, peers, ids) {
-		has[name] = answer.Has
-	}
-	return has
+	return s.ask(ctx, peers, ids)
 }

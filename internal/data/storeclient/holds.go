@@ -55,6 +55,8 @@ type Holding struct {
 	Whole []bool `json:"whole,omitempty"`
 	// Others is the Has of those stores that it was to ask, and that answered it.
 	Others map[string][]bool `json:"others,omitempty"`
+	// Folders says where it and those others have found their folders. A store serves before the leader has judged that.
+	Folders map[string]*api.ServerFolder `json:"folders,omitempty"`
 	// Standing answers an empty list.
 	Standing *Standing `json:"standing,omitempty"`
 }

@@ -35,7 +35,7 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	}
 	ctx = dial.WithPatience(ctx, callTimeout)
 	req := &api.JoinRequest{Role: n.Role, Address: n.Address, Host: n.alias, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary, Fallback: fallback, Proves: true}
-	req.Folder = n.folderNow()
+	req.Folder = n.FolderNow()
 	req.Denials = n.Denials()
 	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
 	if n.wantsInvitation(err) {

@@ -23,8 +23,8 @@ func (n *Node) findFolder(mayBeBlank bool) error {
 	return err
 }
 
-// folderNow is what a request to join says of the folder. It is nil but for a store.
-func (n *Node) folderNow() *api.ServerFolder {
+// FolderNow is what a request to join says of the folder. It is nil but for a store.
+func (n *Node) FolderNow() *api.ServerFolder {
 	now := proto.CloneOf(n.found)
 	if now != nil && n.current.Load() != nil {
 		now.Blank = ""
