@@ -39,11 +39,31 @@ Then came 46 functions that were written to go wrong. 25 were refused, 13 were r
 | A fixed seed in the function, in three ways | Refused: [5050](bugs/5050-fixed-seed-in-every-range.md) |
 | A slow one that expands `$YEAR` | Refused: [5052](bugs/5052-variable-with-a-built-name.md) |
 | Tables with other columns | Refused: [5053](bugs/5053-tables-with-other-columns.md) |
-| `tess.Sum` of `np.histogram` with no `range=` | Unchanged. Only the counts are returned, so nothing shows that the bins differ. The manual names it. |
-| `tess.Max` of a NaN from an empty range | Unchanged. The result is NaN, as numpy's would be. |
-| An argument changed in place, with `chunksize=2` | Unchanged. Calls of one job share it, as in a `ProcessPoolExecutor`. |
+| `tess.Sum` of `np.histogram` with no `range=` | Unchanged: see below. |
+| `tess.Max` of a NaN from an empty range | Refused: see below. |
+| An argument changed in place, with `chunksize=2` | Right: see below. |
 
 Reading the removed tests found one more, [5051](bugs/5051-kept-total-of-random-numbers.md).
+
+### The last three
+
+**A NaN in `Max` or `Min`.** Keeping it makes the result depend on the cut, when a function returns NaN for a range with no events. Skipping it is worse: `x.max()` is NaN for one bad event, and that range's real maximum would vanish.
+The value does not say which it is, so a NaN is joined to no number, as in sums of tables. A map now gives the direct answer or a refusal. The cost is that a map whose direct answer is NaN can be refused.
+
+**An argument that a call changes.**
+
+| Option | |
+|---|---|
+| Copy all arguments for each call | A sound function that asks `cuts is NOMINAL`, or uses an object as a key, would get another answer. A copied generator would repeat its numbers. |
+| Refuse a call that changes one | It fails what is right with `chunksize=1`, and any object that fills a cache. |
+| The copies that coffea's processors get (`anew.Mould`) | They call Python for each item: 123 ms for a list of 100,000 numbers, against 3 ms. They also copy functions with their globals. |
+| **Pickle each at the start, and hand out a copy only once it differs** | Chosen. Answers are copied too, since one may be an argument that the next call changes. |
+
+It costs each call 0.02 ms of processor time with a small dictionary, and 6 ms with a shared array of 8 MB. Calls of one job still share globals, the object of a bound method, generators, and what cannot be pickled.
+The first test also showed that the comparison at home, which repeats a call on a deep copy, refuses a function that returns whether its argument `is` a global, at any `chunksize`. That was left.
+
+**A histogram with no range.** No rule on the answers can end it: `np.histogram(x, 2)[0]` is `[2, 2]` both for 1, 2, 3, 4 and for 10, 20, 30, 40. If the edges are returned too, as `tess.Same`, the map fails.
+Watching calls of `np.histogram` would refuse functions that use one only to find a peak, and miss `pd.cut` and the like. It is a sum that does not add up, as a mean is, and the manual names both.
 
 ## Ten fresh functions, after the fixes
 

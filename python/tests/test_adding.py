@@ -37,7 +37,9 @@ class Pair(tuple):
         (Max(3), Max(2), 3),
         (Min(3), Min(None), 3),
         (Max(False), Max(True), True),
-        (Max(1.0), Max(float("nan")), float("nan")),
+        (Max(float("nan")), Max(float("nan")), float("nan")),
+        (Max(np.array([np.nan, 1])), Max(np.array([np.nan, 2])), np.array([np.nan, 2])),
+        (Max(np.ma.masked), Max(float("nan")), np.float64("nan")),
         (Min(np.array([1, 5])), Min(np.array([2, 3])), np.array([1, 3])),
         (Max(np.ma.masked), Max(2.0), np.float64(2)),
         (Same({"edges": np.arange(3), "x": np.nan}), Same({"x": np.nan, "edges": np.arange(3)}), None),
@@ -67,6 +69,12 @@ def test_what_is_joined(a, b, both):
         (Same(1.0), Same(1.0 + 1e-12), "declared tess.Same, and is 1.0 in one"),
         (Same({"a": 1}), Same({"b": 1}), "declared tess.Same"),
         (Sum(1), Max(1), "declare it alike"),
+        (Max(1.0), Max(float("nan")), "NaN in one range"),
+        (Min(np.float32("nan")), Min(1), "NaN in one range"),
+        *(
+            (Min(kind([1, np.nan])), Min(kind([2.0, 3])), "NaN in one range")
+            for kind in (np.array, np.ma.array, ak.Array)
+        ),
         (Sum([1]), Sum([1, 2]), "use tess.Concat"),
         (Sum(1), Sum(np.ones(2)), "shape or labels differ"),
         (Max(np.ones(1)), Max(np.ones(2)), "shape or labels differ"),
@@ -297,3 +305,11 @@ def test_sparse_arrays_are_added_as_dense_ones_are():
     assert adding.add(*[sparse.csr_array(np.array([[100]], "i1"))] * 2).sum() == 200
     with pytest.raises(Refusal, match="a boolean"):
         joined(Sum(sparse.csr_array([[True]])))
+
+
+def test_the_extremes_of_tables_are_not_lost_to_a_range_with_no_events():
+    pd = pytest.importorskip("pandas")
+    full, gap = pd.Series({"e": 1.0, "mu": 5}), pd.Series({"mu": np.nan, "e": 2})
+    assert joined(Max(full), Max(gap.fillna(0))).to_dict() == {"e": 2, "mu": 5}
+    with pytest.raises(Refusal, match="NaN in one range"):
+        joined(Max(full), Max(gap))

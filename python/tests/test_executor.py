@@ -1,5 +1,6 @@
 import collections
 import concurrent.futures
+import functools
 import json
 import os
 import random
@@ -260,3 +261,44 @@ def test_a_job_makes_as_many_calls_as_chunksize_says():
             grid.map(abs, [1], chunksize=0)
     assert [total for total, _ in got] == [0, 2, 4, 6, 8]
     assert list(collections.Counter(job for _, job in got).values()) == [2, 2, 1]
+
+
+@pytest.mark.parametrize("chunksize", [1, 2, 4])
+def test_a_call_does_not_see_what_another_did_to_an_argument(chunksize):
+    class Cuts:
+        pt = 20
+
+    def vary(weights, options, cuts, shift):
+        weights += shift
+        options["shifts"] += [shift] * bool(shift)
+        cuts.pt += shift
+        return weights.tolist(), options, cuts.pt
+
+    shared = [{"shifts": []}] * 4, [Cuts()] * 4, range(4)
+    with tess.Executor() as grid:
+        got = list(grid.map(functools.partial(vary, np.zeros(1)), *shared, chunksize=chunksize))
+    assert got == [([shift], {"shifts": [shift] * bool(shift)}, 20 + shift) for shift in range(4)]
+
+
+def test_the_calls_of_one_job_get_no_copy_of_a_generator_or_of_an_unchanged_argument():
+    nominal = {"scale": 1}
+
+    def draw(stream, options, which):
+        options["drawn"] = True
+        assert which is nominal
+        return stream.random(), options["rng"].random()
+
+    with tess.Executor(check=False) as grid:
+        shared = [np.random.default_rng(1)] * 3, [{"rng": np.random.default_rng(2)}] * 3, [nominal] * 3
+        assert len({number for pair in grid.map(draw, *shared, chunksize=3) for number in pair}) == 6
+
+
+def test_the_calls_of_one_job_fill_a_histogram_each():
+    def fill(histogram, x):
+        histogram.Fill(x)
+        return histogram
+
+    empty = pytest.importorskip("ROOT").TH1D("shared", "", 3, 0, 3)
+    with tess.Executor() as grid:
+        got = list(grid.map(fill, [empty] * 3, range(3), chunksize=3))
+    assert [(one.GetEntries(), one.GetMean()) for one in got] == [(1, x) for x in range(3)]

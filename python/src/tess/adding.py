@@ -144,13 +144,26 @@ def _is_zero(value: object) -> bool:
     return isinstance(value, int | float) and value == 0
 
 
+def _is_nan_in_one(a: Any, b: Any) -> bool:
+    if all(hasattr(type(one), "isna") for one in (a, b)):
+        return _loses_numbers(a, b)
+    differs = (a != a) != (b != b)
+    return bool(sys.modules["numpy"].any(differs) if is_array(differs) else differs)
+
+
 def extreme(a: Any, b: Any, where: str, largest: bool) -> Any:
-    """A missing number is left out, and a NaN stays, as in numpy."""
-    np = sys.modules["numpy"]
-    if not is_array(a) and not is_array(b):
-        return a if a != a else b if b != b else (max if largest else min)(a, b)
+    """A missing number is left out. A NaN may stand for no events or for a bad one, so it is joined to no number."""
     _check_shapes(a, b, where)
-    choose, x, y = np.maximum if largest else np.minimum, _plain(a), _plain(b)
+    if _is_nan_in_one(x := _plain(a), y := _plain(b)):
+        refuse(
+            where,
+            "which is NaN in one range and a number in another: leave NaNs out, and for no events return None, "
+            "or use initial=-np.inf for tess.Max and np.inf for tess.Min",
+        )
+    if not is_array(a) and not is_array(b):
+        return (max if largest else min)(a, b)
+    np = sys.modules["numpy"]
+    choose = np.maximum if largest else np.minimum
     if np.ma.isMaskedArray(x) or np.ma.isMaskedArray(y):
         both = np.ma.stack(np.broadcast_arrays(np.ma.asarray(x), np.ma.asarray(y), subok=False))
         both.mask = np.stack(np.broadcast_arrays(np.ma.getmaskarray(x), np.ma.getmaskarray(y)))

@@ -16,7 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tess import checking, generators, joins, ledger, parcel, results
+from tess import batches, checking, generators, ledger, parcel, results
 from tess.command import Background, Error, Refusal, Unavailable, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.snapshots import Snapshot
@@ -194,10 +194,6 @@ def _code(fn: Any, depth: int = 6) -> object:
     return own, type(getattr(fn, "__self__", None)), *(_code(one, depth - 1) for one in called)
 
 
-def _each(fn: Callable[..., T], calls: Sequence[tuple[Any, ...]]) -> list[T]:
-    return [joins.plain(fn(*arguments)) for arguments in calls]
-
-
 class Executor(concurrent.futures.Executor):
     """Runs each call as a job. A function is sent as `tess.map` sends it, with its values and files as at `submit`.
 
@@ -273,8 +269,8 @@ class Executor(concurrent.futures.Executor):
         if chunksize == 1:
             return super().map(fn, *iterables, **options)
         calls = zip(*iterables, strict=False)
-        batches = iter(lambda: list(itertools.islice(calls, chunksize)), [])
-        return itertools.chain.from_iterable(super().map(functools.partial(_each, fn), batches, **options))
+        groups = iter(lambda: list(itertools.islice(calls, chunksize)), [])
+        return itertools.chain.from_iterable(super().map(functools.partial(batches.each, fn), groups, **options))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:

@@ -18,7 +18,7 @@ from tess.command import Refusal
 from tess.witness import Evidence
 
 
-class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
+class Writer(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickle calls __new__ with no arguments, at which a class that keeps its objects gives another one."""
 
     def __init__(self, file: io.BytesIO) -> None:
@@ -59,7 +59,7 @@ def _is_made_anew(kind: type) -> bool:
     return reducers.unshared(kind) is not None
 
 
-class _KeyChecker(_Writer):
+class _KeyChecker(Writer):
     """Refuses keys that are told apart by identity, which the copies from two jobs do not share."""
 
     def __init__(self, kinds: set[type]) -> None:
@@ -77,7 +77,7 @@ class _KeyChecker(_Writer):
 
 def dumps(value: object, evidence: Evidence | None = None) -> bytes:
     """Return a pickle of the value. Two more follow for the evidence; release 0.6 wrote and reads the first."""
-    (writer := _Writer(file := io.BytesIO())).dump(value)
+    (writer := Writer(file := io.BytesIO())).dump(value)
     if by_identity := {kind for kind in writer.apart if kind.__hash__ is vars(object)["__hash__"]}:
         _KeyChecker(by_identity).dump(value)
     for part in ("[]", evidence.dumps()) if evidence else ():
