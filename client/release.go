@@ -9,7 +9,7 @@ import (
 	"example.org/tess/api"
 )
 
-var errNotUpgraded = errors.New("to use --friend-list, --no-job-number or --seeds-per-file, first have the grid's operator upgrade every matchmaker to release 0.9")
+var errNotUpgraded = errors.New("to run Python functions, or to use --final-exit, --friend-list, --no-job-number or --seeds-per-file, first have the grid's operator upgrade every matchmaker to release 0.9")
 
 // refusingOldGrids asks once, before the first request that changes anything, for a call that came with api.OldestPeer.
 // An older leader would accept such a request without the parts that it does not know. So would one of release 0.8,

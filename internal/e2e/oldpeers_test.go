@@ -24,6 +24,7 @@ func TestRelease08IsGivenNoWorkThatItWouldMisread(t *testing.T) {
 	for _, options := range novel {
 		refuses(t, now, "upgrade every matchmaker", strings.Fields("submit --dataset run "+options)...)
 	}
+	refuses(t, now, "Python functions, or to use --final-exit", "submit", "--final-exit", "86", "--", "true")
 	now.Run("submit", "--wait", "--", "true")
 
 	for _, name := range named(g.Grid, "factory") { // whose pilots would be of this build

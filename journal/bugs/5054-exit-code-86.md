@@ -10,3 +10,7 @@
 A merge does not inherit it, since that runs another program. So a refusal in a map's last merge takes three tries.
 
 **Test.** `TestChains/an_exit_code_is_final_only_if_the_task_says_so`.
+
+**Checked by** a model reviewer who had not written it. Of four faults put into the queue, the new test caught three: no code is final, every code is, and the reason is replaced.
+It missed words added to the reason, which the deleted unit test would have caught, and now compares the reason exactly. A pilot of 0.8.0 obeys the option, since the leader decides.
+A leader of 0.8.0 is never sent it, so no Python function runs there. That refusal named only other options, and now names both.

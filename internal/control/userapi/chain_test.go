@@ -120,8 +120,11 @@ func TestChains(t *testing.T) {
 		for final, tries := range map[string]int{"0": 3, "87": 3, "86": 1} {
 			task := g.Run("submit", "--final-exit", final, "--", "sh", "-c", "exit 86")
 			g.refuses("code 86", "wait", task)
-			failed := 0
-			for _, a := range must(g.Admin.Job(t.Context(), g.id(task), 0))(t).GetAttempts() {
+			failed, job := 0, must(g.Admin.Job(t.Context(), g.id(task), 0))(t)
+			if tries == 1 && job.GetReason() != job.GetAttempts()[len(job.GetAttempts())-1].GetReason() {
+				t.Errorf("the job fails with %q, which is not its attempt's reason", job.GetReason())
+			}
+			for _, a := range job.GetAttempts() {
 				if a.GetOutcome() == api.Outcome_OUTCOME_FAILED {
 					failed++
 				}
