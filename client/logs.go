@@ -54,7 +54,18 @@ func (j Job) Logged(number int) (*api.Attempt, error) {
 
 // RunningPieces returns the live attempts of a job that is in pieces, in step order.
 func (j Job) RunningPieces() []*api.Attempt {
-	pieces := slices.DeleteFunc(slices.Clone(j.GetAttempts()), func(a *api.Attempt) bool { return a.Piece() == "" || OutcomeWord(a) != Running })
+	return j.pieces(func(a *api.Attempt) bool { return OutcomeWord(a) == Running })
+}
+
+// CancelledPieces returns those that were running when the job was cancelled and have kept their logs, in step order.
+func (j Job) CancelledPieces() []*api.Attempt {
+	return j.pieces(func(a *api.Attempt) bool {
+		return j.GetState() == Cancelled && !j.GetRemoved() && a.GetStored().GetObject() == api.LastLogsObject(a.GetId())
+	})
+}
+
+func (j Job) pieces(wanted func(*api.Attempt) bool) []*api.Attempt {
+	pieces := slices.DeleteFunc(slices.Clone(j.GetAttempts()), func(a *api.Attempt) bool { return a.Piece() == "" || !wanted(a) })
 	slices.SortFunc(pieces, func(a, b *api.Attempt) int { return cmp.Compare(a.GetId().GetPiece(), b.GetId().GetPiece()) })
 	return pieces
 }

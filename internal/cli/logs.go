@@ -18,6 +18,7 @@ func newLogsCommand() *cobra.Command {
 		Short: "Print what the program wrote to stdout and stderr",
 		Long: `Print a job's stdout and then its stderr: of the attempt that committed, or else of the last one that is running or kept any.
 Of a job that runs in pieces, print what each running piece has written; --follow prints the first piece as it runs, and the rest in order when the job commits.
+Of a cancelled job, print what was running then. The logs of its finished pieces, and of its saves if it was waiting, are not kept.
 For a task, print those that its jobs have stored, each under a heading. The grid keeps 10MB of each stream by default.`,
 	}
 	attempt := cmd.Flags().Uint16("attempt", 0, "print attempt `N`, counted from 1 as in tess show")
@@ -102,6 +103,11 @@ func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logP
 		return err
 	}
 	if pieces := job.RunningPieces(); number == 0 && len(pieces) > 0 {
+		defer note(cmd, "Job %s runs in pieces: %s. It commits all their logs, in step order.", t, job.PieceProgress())
+		return pieceLogs(cmd, c, t, job, pieces, to)
+	}
+	if pieces := job.CancelledPieces(); number == 0 && len(pieces) > 0 {
+		defer note(cmd, "Job %s was cancelled while those pieces ran. The logs of finished pieces are not kept.", t)
 		return pieceLogs(cmd, c, t, job, pieces, to)
 	}
 	attempt, err := job.Logged(number)
@@ -136,7 +142,6 @@ func pieceLogs(cmd *cobra.Command, c *client.Client, t target, job client.Job, p
 			return err
 		}
 	}
-	note(cmd, "Job %s runs in pieces: %s. It commits all their logs, in step order.", t, job.PieceProgress())
 	return nil
 }
 

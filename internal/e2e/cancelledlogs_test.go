@@ -4,13 +4,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/client"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestACancelledJobKeepsItsLogs(t *testing.T) {
@@ -91,4 +95,51 @@ for i in range(int(open("state").read()) if os.path.exists("state") else 0, 6000
 	if next != lines {
 		t.Errorf("the logs end at %d", next)
 	}
+}
+
+// cancelledHalfway cancels a job of four steps, of which 0 and 1 have finished, and returns what tess logs then says.
+func cancelledHalfway(t *testing.T, slots int, halfway func(g *gridtest.Grid, task string)) (stdout, stderr string) {
+	t.Helper()
+	shape := gridtest.Small()
+	shape.Regions, shape.Pilots, shape.Slots = 1, 1, slots
+	g := gridtest.Start(t, shape)
+	g.Eventually("its pilot has arrived", func() bool {
+		sites := must(g.Admin.Overview.Grid(t.Context(), &api.GridRequest{})).GetSites()
+		return len(sites) > 0 && sites[0].GetCores() > 0
+	})
+	g.Write(g.Work, "step.sh", []byte(`echo step $1 | tee o; [ $1 -lt 2 ] || sleep 3000`))
+	task := g.Run("submit", "--slices", "4", "--save-every", "1s", "--send", "step.sh", "--output", "o", "--merge", `sh -c 'cat {parts} >{output}'`, "--", "sh", "step.sh", "{slice}")
+	halfway(g, task)
+	g.Run("cancel", task)
+	stdout, stderr, _ = g.Try("logs", "--stdout", task+".0")
+	return stdout, stderr
+}
+
+func inPieces(g *gridtest.Grid, task string) {
+	g.Eventually("two pieces have finished and two run", func() bool {
+		printed, _, _ := g.Try("logs", "--stdout", task+".0")
+		return printed == "step 2\nstep 3\n" && strings.Contains(g.Run("show", task+".0"), "2 are in finished pieces")
+	})
+}
+
+func TestACancelledJobKeepsTheLogsOfItsPieces(t *testing.T) {
+	t.Parallel()
+	got, said := cancelledHalfway(t, 4, inPieces)
+	if !strings.HasSuffix(got, "step 2\nstep 3\n") || !strings.Contains(said, "finished pieces") {
+		t.Fatalf("the pieces that were running printed %q, and tess said %q", got, said)
+	}
+	bugtest.Shows(t, !strings.Contains(got, "step 0"), "3332: the logs of its finished pieces are lost", got)
+}
+
+func TestACancelledJobKeepsTheLogsOfItsSavedSteps(t *testing.T) {
+	t.Parallel()
+	got, said := cancelledHalfway(t, 1, func(g *gridtest.Grid, task string) {
+		g.Eventually("its third step runs", func() bool { printed, _, _ := g.Try("logs", task+".0"); return strings.Contains(printed, "step 2") })
+		job := func() client.Job { return must(g.Admin.Job(t.Context(), must(strconv.ParseUint(task, 10, 64)), 0)) }
+		g.Signal(named(g, "pilot")[0], syscall.SIGTERM)
+		g.Eventually("it waits with a save", func() bool {
+			return job().GetState() == client.Queued && slices.ContainsFunc(job().GetAttempts(), func(a *api.Attempt) bool { return a.GetUsage().GetSaves() > 0 })
+		})
+	})
+	bugtest.Shows(t, !strings.Contains(got, "step 0"), "3332: the logs of its saved steps are lost", got+said)
 }

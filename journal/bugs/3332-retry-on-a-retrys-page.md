@@ -24,4 +24,4 @@
 
 **Cost.** A job's page makes one more call while it has buttons. A download that goes on reads its start again.
 
-**Ended in 0.9:** a cancelled job [keeps its logs](../kept-logs.md).
+**Ended in 0.9:** a cancelled job [keeps the logs](../kept-logs.md) of what was running. Those of its finished pieces, and of its saves if it was waiting, are still lost.
