@@ -1,0 +1,133 @@
+# Checking the promises of 0.9
+
+An independent model tester, which wrote none of this release before the check, listed the promises, recorded what clients sent and got back while nodes failed, and
+checked the record against each. It then tried to break each new rule as an operator would. The machine had 32 cores at a load of 30 to 135 from other work, so no time here means anything.
+
+## What is promised, and how each was tried
+
+| Promise | Tried by |
+|---|---|
+| P1. An acknowledged task stays, ends, and has one id for its key. | Every run. In an operator's run a user submits several times a second, so something has just been acknowledged at any fault. |
+| P2. One commit for each job; its output stays, whole, on the stores or at its destination. Each step counts once. | Each line of an output names its task, file, step and a nonce, and is followed through chains, merges and deliveries. |
+| P3, P4. Right bytes, and one fetch for each block. | Checksums in every output, damaged caches, and the origin's log in `reclaim`. |
+| P5. A refusal has a time to retry. | Every answer, and `room`. |
+| P6. A reclaim costs one save and no try. | `reclaim`, `thin`, `ops` |
+| A store exists only once it has been made. | `swap`, `disks`, `newtoken`, `undermount`, `undercut` |
+| An output commits only when two sites hold it. Damage is mended from the third copy. | `cutloss`, `twosites`, `sites`, `rot` |
+| Nothing is confirmed until a majority and two stores have it, and a new store counts once the log names it. A restore finds it all, or refuses. | `oldmajority`, `small`, `twosites`, `restoresite`, `restorenew`, `churn` |
+| After a full stop any majority elects a leader, and losing a site needs no human. | `site`, `sites` |
+| Servers work on the leader's grants: with no leader, across regions, and through rotations. | `stock`, `region`, `keys`, `retire` |
+| A relay vouches for the pilots that live, and for no other. | `vouch`, `uploads` |
+| A grid of 0.8 upgrades a server at a time. | `upgrade`, `upstock`, `upfive`, `newclient` |
+
+## Method
+
+Each node has a network namespace. The history runs are those of [the check of 0.7](promises-0.7.md), grown by a model reviewer: `all` has 22 kinds of fault on ext4 disks of 300 MB, and `faults`, `ops`, `room`, `reclaim` and `thin` mix
+users' options under one family of faults each. `pairs` compares random options with a model. Three things were changed in them, each for a stated rule:
+
+- A wiped store gets `tess store init`.
+- Text files that are paired as friends get `--friend-list`.
+- Of a destination's manifests, the one that lists the most jobs is read.
+
+An operator's run plays one story from the manual, mostly under the same users and always with the same checker. After each fault that needs no human a job must commit within a minute, and `tess grid --check` must pass within 90 s of the repair.
+The checker plants up to 15 faults in a copy of each record, and named them all.
+
+## Found
+
+| Seen | Bug |
+|---|---|
+| After a rotation, three stores started with no disks, and 16 outputs were lost under the mounts. | [5030](bugs/5030-renewed-token-makes-a-store.md), fixed |
+| Outputs committed in old folders under the mounts, before the leader had refused those stores. | [5037](bugs/5037-commit-on-copies-under-a-mount.md), fixed |
+| Three sound matchmakers of five elected nobody. | [5035](bugs/5035-replacement-on-a-dead-members-word.md), fixed but for [5036](bugs/5036-loss-during-a-replacement.md) |
+| A damaged matchmaker's disk stayed full. | [5033](bugs/5033-damaged-state-is-measured-short.md), fixed |
+| A store with a damaged identity needed a human. | [5031](bugs/5031-damaged-identity-stops-a-store.md), fixed |
+| A held job was shown as queued, and the check blamed a link for the stores. | [5032](bugs/5032-held-job-shown-as-queued.md) and [5034](bugs/5034-check-blames-the-link-for-the-stores.md), fixed |
+
+Both losses came from the same rule, and both were found by reading it. No random run came near them, since none mounts a disk late.
+
+## Runs
+
+A commit with a plus had that bug's fix on top. A seed fixes the draws and not the timing, so a repeated seed is not a replay.
+
+| Run | Seed | Commit | Tasks | Result |
+|---|---|---|---|---|
+| `all` | 9201 | `22344135` | 263 | Sound |
+| `faults` | 9204 | `22344135` | 477 | Sound |
+| `ops`, with 6 restores | 9202 | `22344135` | 860 | Sound |
+| `room` | 9205 | `22344135` | 655 | Six refusals over quota, which are the known [3524](bugs/3524-send-is-refused-over-quota.md). Otherwise sound. |
+| `reclaim` | 9206 | `22344135` | 491 | Sound |
+| `thin` | 9207 | `22344135` | 807 | Sound |
+| `pairs` | 9203 | `22344135` | 772 | Sound |
+| `site`: full stops without a site, which returns old or empty | 9210 | `22344135` | 74 | Sound |
+| `restoresite`: two stores go with all three matchmakers, or the only one | 9211, 9222 | `22344135` | 55, 59 | Sound. The sole matchmaker waits until those stores are remade, and says so. |
+| `small`: groups of one and two, on old and empty disks | 9212, 9220 | `22344135` | 76, 70 | Sound |
+| `oldmajority`: a majority that lacks what was confirmed | 9213 | `22344135` | 128 | Sound: it waits. |
+| `cutloss`: a cut, and then a lost site | 9214 | `22344135` | 103 | Sound |
+| `twosites`: sites are drained, and declared lost | 9215 | `22344135` | 244 | Sound |
+| `restorenew`: stores that the backup lacks, and one lost after the restore | 9216 | `22344135` | 102 | Sound |
+| `keys`: rotations in a cut, and a backup from before them | 9218 | `22344135` | 137 | Sound |
+| `region`: a region with stores is cut off | 9219 | `22344135` | 371 | Sound, but no job was handed out, so `stock` was written. |
+| `stock`: chains and deliveries with no leader, through restarts, a rotation and a restore | 9224 | `22344135` | 624 | Sound. 903 handouts committed. |
+| `newtoken` | 9223 | `22344135` | 76 | **5030** |
+| `newtoken` | 9223 | `95dfcb94` + 5030 | 62 | Sound |
+| `upgrade`: among faults, with long jobs and dropped copies, past the shared keys, and then 0.8's backup | 9221 | `95dfcb94` + 5030 | 564 | Sound |
+| `upstock`: the leader is lost at each stage of an upgrade | 9225 | `95dfcb94` + 5030 | 642 | Sound. Handouts committed at every stage. |
+| `all` | 6701 | `a070943e` | 588 | **5033** |
+| `all`, only ten kinds, on disks and cuts | 9231 | `a070943e` | 415 | Sound |
+| `swap`: folders are swapped and unmounted, alone and together | 9217 | `a070943e` | 250 | Sound |
+| `uploads`: 20,000 pilots beside uploads that fill their link | | `a070943e` | 2 | No lease ran out, and the check passed each time. |
+| `all` | 6701 | `a1b7c461` | 240 | Sound |
+| `sites`: a random site is cut, frozen or lost, 15 times | 9241 | `a1b7c461` | 706 | Sound |
+| `sites`, with no stores in regions | 9242 | `a1b7c461` | | **5035**, at the first site |
+| `retire`: keys are retired under chains, and a restore moves the matchmaker | 9243 | `a1b7c461` | 46 | Sound |
+| `disks`: further disks come late, are swapped, and go while in use | 9244 | `a1b7c461` | 282 | Sound |
+| `sites`, 45 times in all | 9242, 9246, 9247 | `a1b7c461` + 5035 | 2,056 | Sound |
+| `newclient`: new options on a grid that is half upgraded | 9245 | `a1b7c461` + 5035 | 124 | Sound. A task with `--reuse` waits for upgraded pilots. |
+| `rot`: two stores are damaged, or one is and another lost | 9251 | `a1b7c461` + 5035 | 184 | Sound |
+| `upfive`: five matchmakers of 0.8, two of them demoted, and a dead store | 9253 | `a1b7c461` + 5035 | 309 | Sound |
+| `churn`: stores come and go, with 39 restores of old backups | 9261, 9262 | `a1b7c461` + 5035 | 1,473 | Sound. Three restores refused until given a newer store's address. |
+| `vouch` | 9252 | `80f9aa2e` | 726 | Sound. A frozen or cut-off pilot lost its job in 4 to 7 s, with a lease of 4 s, and a living one never. |
+| `all` | 9271 | `80f9aa2e` | 341 | Sound |
+| `faults` | 9272 | `80f9aa2e` | 592 | Sound |
+| `ops` | 9273 | `80f9aa2e` | 863 | Sound |
+| `upgrade` | 9274 | `80f9aa2e` | 496 | Sound |
+| `pairs` | 9275 | `80f9aa2e` | 391 | Sound |
+| `sites`, 15 times | 9276 | `80f9aa2e` | 726 | Sound |
+| `undermount`, `undercut` | 9281, 9282 | `80f9aa2e` | 167, 138 | **5037** in both |
+| `undermount`, `undercut` | 9281, 9282 | `80f9aa2e` + 5037 | 151, 121 | Sound. After the second, the check blamed a pilot for the jobs that ran again. |
+| `all` | 9291 | `968d6dae` | 264 | Sound |
+| `faults` | 9292 | `968d6dae` | 441 | Sound |
+| `ops` | 9293 | `968d6dae` | 453 | Sound |
+| `upgrade` | 9294 | `968d6dae` | 430 | Sound |
+| `cutloss` | 9295 | `968d6dae` | 77 | Sound |
+
+The last five came after every fix above. Nine more runs stopped at mistakes in the tester's own scripts, and were repeated with the same seed: `pairs`, `small`, `upgrade`, `upstock`, `newclient`, `upfive`, `swap`, and `vouch` twice.
+In `swap`, a matchmaker had joined with a second token while unmounted, so its old folder was refused, as the manual says. In `vouch`, no lease ran out, on 0.8 either:
+a grid's first leader gives a grace of the default lease, though the layout then shortens it.
+
+## The changed tests
+
+The tester read the removed and changed lines of the tests of tokens, stores, the log's copy, replication, relays and dispatch.
+
+| Change | As strict? |
+|---|---|
+| Tests of waivers, pauses, witnesses, the rebuilt state, `/etc/fstab`, commits at one site, and releases before 0.8 were deleted. | They went with their code. Each rule that took their place has a test that asks for more. |
+| The tests of demotion were deleted. | Two held what is still promised: a site that fails a link at a time, and a member that has moved. Both are back, and pass. |
+| `TestARestoreSaysThatTheStoresLackAnAdminsChange` was deleted. | No: the message stayed, with no test. It is back, with a store in the cache's place. |
+| Restores with stores down give `--without`, and tests of tokens use real grants. | Yes. Only their set-up changed. |
+| The table of stores' folders was rewritten. | No: its last row asserted 5030. |
+| The simulation of the log's copy gives its last restore every address. | No, so a restore that is given none is now checked just before. Seeds 92,001 to 94,000 pass. |
+| That simulation gives the directory to a store that has lost data. | Yes. Real stores get it when they report, which the check waits for, and `churn` agrees. It still catches a store enrolled at once, one enrolled on one old store's word, and an entry confirmed by one store. |
+| The simulation of replication lets unconfirmed entries differ after an old disk. | Yes, for what is promised. It catches a testimony with no floor, and one with no new era. Seeds 92,001 to 92,250 pass with the fix of 5035. |
+| The test of a starved cache became a real one. | It fails without the verdict, and without the timer. It adds to the timed waits, and starves nothing. |
+
+The simulation of the log's copy does not notice a leader that never doubts its own disk, and neither did that of 0.8.
+
+## What the check does not judge
+
+- Speed, real distance, and any size beyond 20,000 simulated pilots. Resumed transfers of a large state were not tried, nor the scrub's week: damage was found by `--deep`.
+- A server that lies, or uses what it was not granted. The runs show only that sound work gets its grants.
+- Leases in a run's first minute, unless the leader has changed.
+- Destinations other than a folder, and one that moves. Clocks that jump. Factories, and the Python package.
+- Two faults where one is promised, such as an old store's disk together with a lost one. A restore then still says that nothing is lost.
+- Why another run of `uploads`, on a busy disk, once ended with 8 to 13 single copies on each store. That count includes uploads whose second copy has just failed, which have not committed. It did not recur.
