@@ -196,6 +196,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The real night](real-night.md)
 - [Why real spreads of job lengths cost a sixth of the bound](real-spreads.md)
 - [Fifty everyday functions, by someone who had read only the manual](fifty-functions.md)
+- [The real servers run in virtual time](virtual-time.md)
+- [Checking the promises of 0.9](promises-0.9.md)
 
 ## The code
 

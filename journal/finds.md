@@ -98,3 +98,17 @@ These jobs send no files and save nothing, so they show neither the new checksum
 
 A third comparison, with `dd5a7b29`, and one of a night, with `140e8e7f`, are in [Performance](../docs/reference/performance.md#what-the-fixes-of-08-cost).
 The caches' loss there fits the fix of 3412, which encrypts each reply again. The night's extra CPU was not profiled.
+
+## The rules of 0.9
+
+Independent model testers each had some of the new rules for 40 to 55 minutes, before any release had them.
+
+| Part | Bugs | Wrong answers or losses among them |
+|---|---|---|
+| Ranges, friends, reuse, seeds, logs and custody | 5001, 5002, 5010 to 5015 | 5001, 5002 and 5010 to 5014 |
+| Stores, the log and grants, with a [checked record](promises-0.9.md) | 5030 to 5037 | 5030 and 5037 |
+| [Fifty Python functions](fifty-functions.md) | 5050 to 5054 | 5050 to 5053 |
+| The scripts of earlier bugs | 5070 | |
+
+So a rule did not end its kind at the first try: most of these are another route to the bug that the rule was for. The authors' own tests had passed.
+The testers also found that about a dozen replaced tests were weaker than those they replaced, and restored them.
