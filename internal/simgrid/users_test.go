@@ -166,7 +166,7 @@ func (g *grid) within(limit time.Duration, what string, do func()) {
 				break
 			}
 			for job, err := range admin.Jobs(ctx, status.GetTask(), "") {
-				if state := job.GetState(); err == nil && state != client.Committed && state != client.Cancelled {
+				if err == nil && status.GetEndedMs() == 0 {
 					g.note("job %d.%d is %.3000v", status.GetTask(), job.GetJob(), job.Job)
 				}
 			}
