@@ -43,7 +43,7 @@ That is now a seam too, as is the pilot's host name: with one name for all, no j
 ### Seeds do not replay exactly
 
 Go's `select`, maps and timers are random, and only a patched runtime can seed them. Even that diverged in the spike. A seed fixes the shape, the faults and the workloads,
-and a failed run keeps its history. That has been enough: seed 60, below, failed in all three runs, and each other failure was explained from its history alone.
+and a failed run keeps its history. Seed 60, below, failed in all three runs, and most other failures were explained from their history alone. One kind, below, was not.
 
 ### Faults that last
 
@@ -101,7 +101,14 @@ It also showed a cost that breaks no promise: while two regions cannot reach eac
 
 ## Fresh seeds
 
-Seeds are still being run.
+The aim was 1,000, and a busy machine allowed 358, on three builds in turn. **None lost anything or gave a wrong answer.** 351 passed, in 48 virtual hours.
+
+| Seeds | Failure |
+|---|---|
+| 3043, 4081 and 4162 | **The rate of commits had not returned,** two leases or more after the last fault. It is not explained. In the last two, 4 of 48 jobs of 25 seconds ran in a fourth wave, on three pilots, as if the fourth had been given nothing for a wave. No job was lost, and the check passed. Two more runs of 4162 passed. Their histories lacked the committed jobs' pilots, which a late task's now has. |
+| 3107, 3118, 4085 and 4181 | No verdict. Time stood still for the mutex of a database that Pebble had abandoned. In 4181 that followed rot in a matchmaker's table. |
+
+Those numbers choose the same faults today, but a new lasting fault changes what every fourth seed does. Two more seeds passed under the race detector, at ten times the cost.
 
 A seed costs 10 to 25 seconds of CPU, and the profile is flat: TLS handshakes take 11%, and `simnet` 5%. One thread is the cheapest, at 14 seconds against 18 with two.
 
