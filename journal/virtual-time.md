@@ -105,7 +105,7 @@ The aim was 1,000, and a busy machine allowed 358, on three builds in turn. **No
 
 | Seeds | Failure |
 |---|---|
-| 3043, 4081 and 4162 | **The rate of commits had not returned,** two leases or more after the last fault. It is not explained. In the last two, 4 of 48 jobs of 25 seconds ran in a fourth wave, on three pilots, as if the fourth had been given nothing for a wave. No job was lost, and the check passed. Two more runs of 4162 passed. Their histories lacked the committed jobs' pilots, which a late task's now has. |
+| 3043, 4081 and 4162 | **The rate of commits had not returned,** two leases or more after the last fault. For 4081 the cause is [a machine that is taken for slow](bugs/5092-sound-machine-taken-for-slow.md). In the last two, 4 of 48 jobs of 25 seconds ran in a fourth wave, on three pilots, as if the fourth had been given nothing for a wave. No job was lost, and the check passed. Two more runs of 4162 passed. Their histories lacked the committed jobs' pilots, which a late task's now has. |
 | 3107, 3118, 4085 and 4181 | No verdict. Time stood still for the mutex of a database that Pebble had abandoned. In 4181 that followed rot in a matchmaker's table. |
 
 Those numbers choose the same faults today, but a new lasting fault changes what every fourth seed does. Two more seeds passed under the race detector, at ten times the cost.
