@@ -70,6 +70,35 @@ It costs far less at 1,000 scaled slots, where 9 s stand for 18 minutes and not 
 
 None broke a promise, and all thirteen warned that other work had saturated the machine, for 26 to 72% of the time. So these neither meet nor refute the aim of 5%. An eleventh with free archives also broke none, and was not compared.
 
+## Twelve replays of 0.9 did not confirm the model
+
+`e7b3efb5` ran on a 32-core VM that ran nothing else, in two batches of six. To fit the time that we had, the night was shortened, which gives real processes' fixed costs more weight. Each replay was stopped after 820 s in all.
+
+```sh
+tessbench compare real-night --scale 0.1 --data 0.25 --length 0.6 --limit 760 --seeds SEED --work /dev/shm/w --out out
+```
+
+| Seed | Real | Model | Gap | Time saturated | Sleepers late at p99 |
+|---|---|---|---|---|---|
+| 68201 | 5.07 | 3.27 | −35.5% | 47% | 271 ms |
+| 68202 | Unfinished at the limit, with 14 jobs queued | | | 42% | 287 ms |
+| 68203 to 68206 | Stopped before they wrote a report, so unchecked | | | | |
+| 68207 | 4.18 | 3.40 | −18.7% | 17% | 115 ms |
+| 68208 | 4.10 | 3.32 | −19.0% | 19% | 114 ms |
+| 68209 | 4.33 | 3.43 | −20.9% | 16% | 108 ms |
+| 68210 | 4.62 | 3.64 | −21.0% | 14% | 93 ms |
+| 68211 | 4.13 | 3.34 | −19.1% | 13% | 123 ms |
+| 68212 | 4.34 | 3.46 | −20.4% | 10% | 76 ms |
+
+Over the seven that finished, the model's finish was 22.1% ± 2.3 too soon, and its time to 90% was 27.8% ± 2.6 too soon. Leaving out the five slow ones flatters it.
+The seven broke no promise, and the only violation of 68202 was its count of unfinished jobs. Four reports warned of 16 to 390 kB that were fetched again, within what the check of P4 allows.
+
+**All eight reports warned that the machine was a bottleneck, so the aim of 5% is still not shown.** Six at once was a mistake. We had counted on two cores each, but each used over three on average.
+The VM's cores also waited for their host for 20% of the first batch and 9% of the second.
+
+Saturation may not be the whole cause. The second batch's gap stayed near 20% whether it was saturated for 10% or 19% of the time, and the replays of 0.8.0 were within 6% at over 50%, though their sleepers woke only 15 ms late.
+The shorter night and the rules of 0.9 that the model lacks are the other suspects. To tell them apart, replay one seed alone at both lengths, with each release.
+
 ## What the model still leaves out
 
 - It has not run the real night at full size. By arithmetic, two origins with 64 passes of 200 MB/s need 97 hours for its 8.9 PB of cold files, and the limit is 81. A smaller grid hides this, since the turns do not shrink with it.
