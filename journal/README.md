@@ -198,6 +198,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Fifty everyday functions, by someone who had read only the manual](fifty-functions.md)
 - [The real servers run in virtual time](virtual-time.md)
 - [Checking the promises of 0.9](promises-0.9.md)
+- [What the rules of 0.9 cost](cost-of-0.9.md)
 
 ## The code
 
