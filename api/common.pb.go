@@ -884,6 +884,7 @@ type Program struct {
 	SampleStretches uint32                 `protobuf:"varint,152,opt,name=sample_stretches,json=sampleStretches,proto3" json:"sample_stretches,omitempty"` // in how many stretches of each file; the leader sets it
 	CutsStretches   bool                   `protobuf:"varint,153,opt,name=cuts_stretches,json=cutsStretches,proto3" json:"cuts_stretches,omitempty"`       // entries_per_step cuts each of those by itself; the leader sets it
 	SeedsPerFile    uint32                 `protobuf:"varint,930,opt,name=seeds_per_file,json=seedsPerFile,proto3" json:"seeds_per_file,omitempty"`        // with entries and {seed}: the most ranges of a file. The leader sets a default.
+	AutoSave        bool                   `protobuf:"varint,940,opt,name=auto_save,json=autoSave,proto3" json:"auto_save,omitempty"`                      // the pilot saves the program's processes and files as they run, and resumes them
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1098,6 +1099,13 @@ func (x *Program) GetSeedsPerFile() uint32 {
 		return x.SeedsPerFile
 	}
 	return 0
+}
+
+func (x *Program) GetAutoSave() bool {
+	if x != nil {
+		return x.AutoSave
+	}
+	return false
 }
 
 // Claims is the signed content of every token.
@@ -1732,7 +1740,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\x81\a\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\x9f\a\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1766,7 +1774,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\apreview\x18\x97\x01 \x01(\bR\apreview\x12*\n" +
 	"\x10sample_stretches\x18\x98\x01 \x01(\rR\x0fsampleStretches\x12&\n" +
 	"\x0ecuts_stretches\x18\x99\x01 \x01(\bR\rcutsStretches\x12%\n" +
-	"\x0eseeds_per_file\x18\xa2\a \x01(\rR\fseedsPerFile\x1a6\n" +
+	"\x0eseeds_per_file\x18\xa2\a \x01(\rR\fseedsPerFile\x12\x1c\n" +
+	"\tauto_save\x18\xac\a \x01(\bR\bautoSave\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\a\n" +

@@ -49,7 +49,7 @@ func (s *TaskSpec) ListsFriends() bool {
 
 // Past08 reports whether a matchmaker of release 0.8 would take the task for another, since it ignores what it does not know.
 func (s *TaskSpec) Past08() bool {
-	return s.ListsFriends() || s.GetNoJobNumber() || s.GetFinalExit() != 0 || s.GetProgram().GetSeedsPerFile() > 0
+	return s.ListsFriends() || s.GetNoJobNumber() || s.GetFinalExit() != 0 || s.GetProgram().GetSeedsPerFile() > 0 || s.GetProgram().GetAutoSave()
 }
 
 // Paired lists each of the binding's inputs, followed by its friends.

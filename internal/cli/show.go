@@ -137,7 +137,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 		streamFlag(program): program.Streams() && !program.StreamsUnasked(),
 
 		"--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--reuse": spec.GetReuse(), "--no-job-number": spec.GetNoJobNumber(), "--private": spec.GetPrivate(),
-		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(), "--whole-reads": program.GetWholeReads(),
+		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(), "--whole-reads": program.GetWholeReads(), "--auto-save": program.GetAutoSave(),
 		fmt.Sprint("--final-exit=", spec.GetFinalExit()): spec.GetFinalExit() != 0,
 	} {
 		if on {

@@ -72,6 +72,7 @@ type taskOptions struct {
 	Checkpoint   string         `yaml:"checkpoint"`
 	SaveEvery    units.Duration `yaml:"save-every"`
 	SaveSignal   string         `yaml:"save-signal"`
+	AutoSave     bool           `yaml:"auto-save"`
 	Priority     int32          `yaml:"priority"`
 	Reuse        bool           `yaml:"reuse"`
 	NoJobNumber  bool           `yaml:"no-job-number"`
@@ -153,6 +154,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.Checkpoint, "checkpoint", "", "on SIGTERM the program saves its state at this `PATH` and exits 85, and is started again")
 	f.Var(&o.SaveEvery, "save-every", "the `TIME` between checkpoints, or of a step of --entries (default 5m)")
 	f.StringVar(&o.SaveSignal, "save-signal", "", "at each interval send `SIG` (HUP, INT, USR1 or USR2) instead; the program renames a new file onto the checkpoint and runs on")
+	f.BoolVar(&o.AutoSave, "auto-save", false, "save the running program's memory and files now and then, and go on from there after a reclaim; it needs no code for that")
 	f.Int32Var(&o.Priority, "priority", 0, fmt.Sprintf("run before your tasks whose `N` is lower, from -%d to %[1]d; other users lose nothing", api.MaxPriority))
 	f.BoolVar(&o.Reuse, "reuse", false, "do not run steps again that a committed job has run with the same program, files, software and input; only for a program that repeats")
 	f.BoolVar(&o.NoJobNumber, "no-job-number", false, "with --reuse: do not tell programs their job's number, so that steps are reused even if files fall into other jobs")
@@ -215,7 +217,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
 			Entries: o.Entries, EntriesPerStep: o.PerStep, SeedsPerFile: o.SeedsPerFile, StayUp: o.StayUp, Sample: sample, Preview: o.Preview, WholeReads: o.WholeReads,
-			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
+			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"), AutoSave: o.AutoSave,
 		},
 	}
 	spec.Program.SetStreaming(api.StreamAs(o.Stream))

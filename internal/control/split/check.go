@@ -79,8 +79,9 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
 	need(api.PacksTag, scriptTakesValues(spec)) // which tells it from a stored task of release 0.4: see queue.RulesMatter
 	need(api.NightsTag, spec.GetProgram().NeedsNights())
-	need(api.RuledTag, spec.GetReuse())                // what a pilot of release 0.8 had counted twice or mispaired would outlast it
-	need(api.MendedTag, spec.GetProgram().GetStayUp()) // a pilot of release 0.7 may give it another task's process, or skip the end of its wrapper
+	need(api.RuledTag, spec.GetReuse())                 // what a pilot of release 0.8 had counted twice or mispaired would outlast it
+	need(api.RuledTag, spec.GetProgram().GetAutoSave()) // a pilot of release 0.8 would run it unsaved
+	need(api.MendedTag, spec.GetProgram().GetStayUp())  // a pilot of release 0.7 may give it another task's process, or skip the end of its wrapper
 	return frozen, err
 }
 
@@ -147,6 +148,8 @@ func checkProgram(p *api.Program) error {
 		return invalid("--save-signal is %.20q: use HUP, INT, USR1 or USR2", p.GetSaveSignal())
 	case p.GetSaveSignal() != "" && p.GetCheckpoint() == "":
 		return invalid("--save-signal needs --checkpoint, to say where the program saves")
+	case p.GetAutoSave() && p.GetCheckpoint() != "":
+		return invalid("--auto-save and --checkpoint exclude each other: a program that saves its own state needs only --checkpoint")
 	case p.GetCheckpoint() != "" && !isInside(p.GetCheckpoint()):
 		return invalid("--checkpoint %q is not a path inside the job's directory", p.GetCheckpoint())
 	}

@@ -47,7 +47,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	},
 	"Program": {
 		always: "command env outputs stream stream_as slices checkpoint image_path save_signal result entries entries_per_step also_read strict_inputs " +
-			"discard_files stay_up whole_reads sample sample_stretches cuts_stretches seeds_per_file",
+			"discard_files stay_up whole_reads sample sample_stretches cuts_stretches seeds_per_file auto_save",
 		join:    "merge keep_steps",
 		ignored: "save_every_s columns preview", // without entries_per_step, any ranges that cover a file are as good as any others
 	},

@@ -188,6 +188,7 @@ class Options(Inputs, total=False):
     final_exit: int
     checkpoint: str
     save_signal: str
+    auto_save: bool
 
 
 def flags(options: Mapping[str, object]) -> Iterator[str]:
