@@ -10,11 +10,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1261,7 +1262,7 @@ type Report struct {
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
 	Parked        *Parked                `protobuf:"bytes,47,opt,name=parked,proto3" json:"parked,omitempty"`                                // in place of stored, in a report that is entrusted to a relay
-	Fault         Fault                  `protobuf:"varint,30,opt,name=fault,proto3,enum=tess.v1.Fault" json:"fault,omitempty"`              // as cause, for release 0.6
+	Fault         Fault                  `protobuf:"varint,30,opt,name=fault,proto3,enum=tess.v1.Fault" json:"fault,omitempty"`              // as cause, only in logs that release 0.6 stored
 	Part          *Part                  `protobuf:"bytes,20,opt,name=part,proto3" json:"part,omitempty"`                                    // with OUTCOME_PIECE_DONE: its region, serial, hash and size
 	LostParts     []uint32               `protobuf:"varint,21,rep,packed,name=lost_parts,json=lostParts,proto3" json:"lost_parts,omitempty"` // with a merge's OUTCOME_SYSTEM_FAULT: the pieces whose parts are gone, and must run again
 	Skipped       []*Skipped             `protobuf:"bytes,31,rep,name=skipped,proto3" json:"skipped,omitempty"`                              // with OUTCOME_SUCCEEDED: all that the job's output leaves out; with OUTCOME_PIECE_DONE: the piece's
@@ -2745,8 +2746,7 @@ func (x *Race) GetResumesFork() bool {
 // Confirmed says which failures on a job's last try are not just one machine's.
 type Confirmed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Steps         []*StepRange           `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`                           // that have failed on other pilots
-	BySuccess     bool                   `protobuf:"varint,2,opt,name=by_success,json=bySuccess,proto3" json:"by_success,omitempty"` // only release 0.7 and earlier ones set it or heed it
+	Steps         []*StepRange           `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // that have failed on other pilots
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2786,13 +2786,6 @@ func (x *Confirmed) GetSteps() []*StepRange {
 		return x.Steps
 	}
 	return nil
-}
-
-func (x *Confirmed) GetBySuccess() bool {
-	if x != nil {
-		return x.BySuccess
-	}
-	return false
 }
 
 type StepRange struct {
@@ -3963,11 +3956,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04Race\x12\x1b\n" +
 	"\tfrom_step\x18\x01 \x01(\rR\bfromStep\x12(\n" +
 	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\"\n" +
-	"\fresumes_fork\x18\xaf\x03 \x01(\bR\vresumesFork\"T\n" +
+	"\fresumes_fork\x18\xaf\x03 \x01(\bR\vresumesFork\";\n" +
 	"\tConfirmed\x12(\n" +
-	"\x05steps\x18\x01 \x03(\v2\x12.tess.v1.StepRangeR\x05steps\x12\x1d\n" +
-	"\n" +
-	"by_success\x18\x02 \x01(\bR\tbySuccess\"3\n" +
+	"\x05steps\x18\x01 \x03(\v2\x12.tess.v1.StepRangeR\x05stepsJ\x04\b\x02\x10\x03\"3\n" +
 	"\tStepRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\"\xe2\x01\n" +

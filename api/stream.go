@@ -31,8 +31,3 @@ func (p *Program) Streams() bool { return p.Streaming() != StreamAs_STREAM_AS_UN
 
 // StreamsFiles reports whether that needs such a machine.
 func (p *Program) StreamsFiles() bool { return p.Streaming() == StreamAs_STREAM_AS_FILE }
-
-// NeedsNights reports whether a pilot without NightsTag would run the program wrongly.
-func (p *Program) NeedsNights() bool {
-	return p.GetWholeReads() || p.GetSample() != 0 || p.Streaming() == StreamAs_STREAM_AS_ROOT
-}

@@ -10,12 +10,12 @@ import (
 )
 
 func TestAJobFailsOfAFaultThatFollowsItOnlyIfNothingElseExplainsIt(t *testing.T) {
-	for fault, want := range map[api.Fault]string{api.Fault_FAULT_UNEXPLAINED: queue.Failed, api.Fault_FAULT_UNSPECIFIED: queue.Queued} {
+	for fault, want := range map[api.Cause]string{api.Cause_CAUSE_UNEXPLAINED: queue.Failed, api.Cause_CAUSE_GRID: queue.Queued} {
 		t.Run(fault.String(), func(t *testing.T) {
 			g := start(t, nil)
 			task, p := g.submit(1), g.pilot("p")
 			for attempt := range 5 + retry.Tries {
-				report := &api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Fault: fault, Reason: "something new"}
+				report := &api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Cause: fault, Reason: "something new"}
 				last := attempt == 4+retry.Tries
 				p.until("it is settled", &api.SyncRequest{Reports: []*api.Report{report}, Leaving: last}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
 			}

@@ -61,7 +61,7 @@ func TestOnlyFailuresOnOtherPilotsAreConfirmed(t *testing.T) {
 		t.Errorf("the only pilot that is left is told %v", c)
 	}
 	c := confirmed(failedAt("a", 0), failedAt("b", 1), passedOn("c", 2, 5), &api.Attempt{Pilot: "a"})
-	if s := c.GetSteps(); len(s) != 2 || s[0].GetFirst() != 1 || s[0].GetEnd() != 2 || s[1].GetFirst() != 2 || s[1].GetEnd() != 5 || c.GetBySuccess() {
+	if s := c.GetSteps(); len(s) != 2 || s[0].GetFirst() != 1 || s[0].GetEnd() != 2 || s[1].GetFirst() != 2 || s[1].GetEnd() != 5 {
 		t.Errorf("it is told %v", c)
 	}
 }

@@ -6,8 +6,7 @@ import (
 	"example.org/tess/api"
 )
 
-// Before release 0.7 these sentences were the only record of a cause, so they are a stored format. Logs of that time have
-// them, and so do its pilots' reports. While such a matchmaker is a member no cause is logged, and they are still written.
+// Before release 0.7 these sentences were the only record of a cause, so they are a stored format. Logs of that time have them.
 const (
 	starved06    = "it gave up its slot, to wait in the queue for its input"
 	noSoftware06 = "it gave up its slot, since its region's caches got none of this from the stores"

@@ -100,7 +100,6 @@ func next(l *Ledger, here *api.Attempt) string {
 			steps = append(steps, r.GetFirst())
 		}
 		say(true, "only failures of steps %v count", steps)
-		say(c.GetBySuccess(), "and any after a success")
 	}
 	return "next: " + cmp.Or(strings.Join(facts, "; "), "anywhere")
 }

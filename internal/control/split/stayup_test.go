@@ -1,7 +1,6 @@
 package split
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -68,15 +67,6 @@ func TestALogIsNotMerged(t *testing.T) {
 		_, err := MergeSpec(&api.MergeRequest{Output: name, Command: []string{"cat", "{parts}"}}, &api.TaskSpec{})
 		if (err != nil) != refused {
 			t.Errorf("%s: got %v", name, err)
-		}
-	}
-}
-
-func TestStayUpAvoidsPilotsOfRelease07(t *testing.T) {
-	for _, c := range [][2]bool{{true, true}, {true, false}, {false, true}} {
-		frozen, err := Freeze(&api.TaskSpec{Count: 1, Reuse: c[0], Program: &api.Program{Command: []string{"loop"}, StayUp: c[1]}})
-		if err != nil || slices.Contains(frozen.GetNeeds().GetTags(), api.MendedTag) != c[1] {
-			t.Errorf("with %v: tags %q, error %v", c, frozen.GetNeeds().GetTags(), err)
 		}
 	}
 }

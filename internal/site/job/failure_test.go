@@ -68,7 +68,7 @@ func TestAReaderThatTimesOutIsHandedBackOnceItsBytesAreThere(t *testing.T) {
 	b.Program.Stream, b.Inputs = true, []*api.Input{m.input("a", "0123456789")}
 	o := m.run(b)
 	o.ends(machineAtFault, "gave up on a read")
-	if o.GetFault() != api.Fault_FAULT_UNEXPLAINED || source.second.Load() != 7 {
+	if o.GetCause() != api.Cause_CAUSE_UNEXPLAINED || source.second.Load() != 7 {
 		t.Errorf("it reports %v, having waited for offset %d", o.Report, source.second.Load())
 	}
 }

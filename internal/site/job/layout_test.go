@@ -40,8 +40,8 @@ func TestAJobThatGetsNoSandboxIsNotBlamed(t *testing.T) {
 	needsIsolation(m)
 	must(t, os.Symlink(site+"/token", token))
 	o := m.run(shell("true"))
-	if o.ends(machineAtFault, "cannot keep"); o.GetFault() != api.Fault_FAULT_MACHINE {
-		t.Errorf("the fault is %v", o.GetFault())
+	if o.ends(machineAtFault, "cannot keep"); o.GetCause() != api.Cause_CAUSE_MACHINE {
+		t.Errorf("the fault is %v", o.GetCause())
 	}
 }
 

@@ -147,7 +147,7 @@ func TestAMergeNamesEveryLostPartAndTakesNoGap(t *testing.T) {
 		j.merge().ends(machineAtFault, "step")
 	}
 	j.parts, j.held[0], j.held[4] = all, nil, nil
-	if o := j.merge(); o.GetOutcome() != machineAtFault || !slices.Equal(o.GetLostParts(), []uint32{0, 4}) || o.GetFault() != 0 {
+	if o := j.merge(); o.GetOutcome() != machineAtFault || !slices.Equal(o.GetLostParts(), []uint32{0, 4}) || o.GetCause() != api.Cause_CAUSE_GRID {
 		t.Errorf("it reports %v", o.Report)
 	}
 }

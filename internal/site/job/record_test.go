@@ -72,8 +72,8 @@ func TestNothingIsKeptOfARunWhoseSandboxWasSignalled(t *testing.T) {
 			for _, b := range []*api.Binding{shell(pause), shell(pause + "exit 1"), staying(m, pause+"echo >out"), saving(pause+"echo >out", 600)} {
 				o := m.runDisturbed(b, Options{}, func(a *Attempt) { _ = syscall.Kill(supervisorOf(t, a.box), signal) })
 				o.ends(machineAtFault, errSignalled.Error())
-				if o.GetFault() != api.Fault_FAULT_UNEXPLAINED || m.saved != nil {
-					t.Errorf("the fault is %v, and %d bytes were saved", o.GetFault(), len(m.saved))
+				if o.GetCause() != api.Cause_CAUSE_UNEXPLAINED || m.saved != nil {
+					t.Errorf("the fault is %v, and %d bytes were saved", o.GetCause(), len(m.saved))
 				}
 			}
 			m.run(staying(m, tell)).gives(map[string]string{"out": "1 3A\n2 3B\n"})
@@ -172,8 +172,8 @@ func TestNothingIsKeptOfARunDuringWhichTheDiskWasFull(t *testing.T) {
 	} {
 		o := m.runDisturbed(b, Options{}, func(*Attempt) { m.runner.disk.note(syscall.EDQUOT) })
 		o.ends(machineAtFault, "disk is full")
-		if o.GetFault() != api.Fault_FAULT_MACHINE || m.saved != nil {
-			t.Errorf("the fault is %v, and %d bytes were saved", o.GetFault(), len(m.saved))
+		if o.GetCause() != api.Cause_CAUSE_MACHINE || m.saved != nil {
+			t.Errorf("the fault is %v, and %d bytes were saved", o.GetCause(), len(m.saved))
 		}
 	}
 	m.run(shell("echo fine")).gives(map[string]string{"stdout": "fine\n"})

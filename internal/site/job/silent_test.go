@@ -44,8 +44,8 @@ func TestAJobIsHandedBackWhileItsRepositoryOrAMountHangs(t *testing.T) {
 		m.settings.LeaseS = 0.1
 		for _, m.runner.cfg.MountTime = range []time.Duration{5 * time.Second, time.Hour} { // the second job does not wait
 			o := m.run(b)
-			if o.ends(machineAtFault, errSilent.Error()); o.GetFault() != api.Fault_FAULT_MACHINE {
-				t.Errorf("the fault is %v", o.GetFault())
+			if o.ends(machineAtFault, errSilent.Error()); o.GetCause() != api.Cause_CAUSE_MACHINE {
+				t.Errorf("the fault is %v", o.GetCause())
 			}
 		}
 		if b == asking {

@@ -14,7 +14,7 @@ func TestAStepIsLeftOutOnlyIfItHasFailedOnAnotherMachineToo(t *testing.T) {
 	for _, row := range []*api.StepRange{{First: 1, End: 2}, {First: 3, End: 5}} {
 		o := j.run(j.whole)
 		o.ends(machineAtFault, "another machine")
-		if u := o.GetUsage(); u.GetNextStep() != row.GetFirst() || u.GetFailedEnd() != row.GetEnd() || o.GetFault() != 0 {
+		if u := o.GetUsage(); u.GetNextStep() != row.GetFirst() || u.GetFailedEnd() != row.GetEnd() || o.GetCause() != api.Cause_CAUSE_PASSED_ON {
 			t.Fatalf("it reports %v, want the steps %v", o.Report, row)
 		}
 		j.whole.Confirmed.Steps = append(j.whole.Confirmed.Steps, row)
@@ -23,14 +23,14 @@ func TestAStepIsLeftOutOnlyIfItHasFailedOnAnotherMachineToo(t *testing.T) {
 	j.run(j.whole).gives(want)
 	j.whole.MaySkip = 2
 	j.run(j.whole).ends(failed, "step 5 of 6")
-	j.whole.MaySkip, j.whole.Confirmed = 6, &api.Confirmed{BySuccess: true} // as a leader of release 0.7 says after eight moves
+	j.whole.MaySkip, j.whole.Confirmed = 6, &api.Confirmed{}
 	j.run(j.whole).ends(machineAtFault, "another machine")
 }
 
 func TestAMachineOnWhichNothingWorksNeitherLeavesStepsOutNorFailsTheJob(t *testing.T) {
 	j := newCutJob(t, "exit 1")
 	for _, allowance := range []uint32{0, 1, 6} {
-		j.whole.MaySkip, j.whole.Tries, j.whole.Confirmed = allowance, lastTry, &api.Confirmed{BySuccess: true}
+		j.whole.MaySkip, j.whole.Tries, j.whole.Confirmed = allowance, lastTry, &api.Confirmed{}
 		j.run(j.whole).ends(machineAtFault, "another machine")
 	}
 }

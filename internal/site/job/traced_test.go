@@ -119,8 +119,8 @@ func TestAWriteThatFailsBetweenAnyTwoLooksSpoilsARun(t *testing.T) {
 	const fails = `head -c 20000000 /dev/zero >big 2>&-; rm big; `
 	for _, b := range []*api.Binding{shell(fails), staying(m, fails+"echo >out"), saving(fails+"echo >ckpt/n; exit 85", 600)} {
 		o := m.run(b)
-		if o.ends(machineAtFault, "/big: no space left on device"); o.GetFault() != api.Fault_FAULT_MACHINE || m.saved != nil {
-			t.Errorf("the fault is %v, and %d bytes were saved", o.GetFault(), len(m.saved))
+		if o.ends(machineAtFault, "/big: no space left on device"); o.GetCause() != api.Cause_CAUSE_MACHINE || m.saved != nil {
+			t.Errorf("the fault is %v, and %d bytes were saved", o.GetCause(), len(m.saved))
 		}
 	}
 	m.run(shell("echo fine")).gives(map[string]string{"stdout": "fine\n"})
@@ -146,8 +146,8 @@ func TestAReadErrorThatOnlyTheProgramMeetsSpoilsARun(t *testing.T) {
 		t.Skip(err)
 	}
 	o := m.run(shell(`: >/tmp/bad; unshare -Urm sh -c 'mount --bind /proc/$$/mem /tmp/bad; read -r line </tmp/bad'; true`))
-	if o.ends(machineAtFault, "/tmp/bad: input/output error"); o.GetFault() != api.Fault_FAULT_UNEXPLAINED {
-		t.Errorf("a file that is not on the pilot's disk gives the fault %v", o.GetFault())
+	if o.ends(machineAtFault, "/tmp/bad: input/output error"); o.GetCause() != api.Cause_CAUSE_UNEXPLAINED {
+		t.Errorf("a file that is not on the pilot's disk gives the fault %v", o.GetCause())
 	}
 }
 

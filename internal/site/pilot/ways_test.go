@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
@@ -30,7 +29,7 @@ func TestXrdcpCopiesAnInput(t *testing.T) {
 	if got, want := g.Run("logs", "--stdout", task), fmt.Sprintf("%x  -\n%[1]x  -", sha256.Sum256(data)); got != want {
 		t.Errorf("printed %q", got)
 	}
-	if shown := g.Run("show", "--json", task) + g.Run("show", task); !strings.Contains(shown, "--stream=root") || !strings.Contains(shown, api.NightsTag) {
+	if shown := g.Run("show", "--json", task) + g.Run("show", task); !strings.Contains(shown, "--stream=root") {
 		t.Errorf("shown as %s", shown)
 	}
 }

@@ -92,11 +92,11 @@ func Explain(report *api.Report, err error) {
 		report.Cause = api.Cause_CAUSE_GRID
 		report.LostParts, _ = errors.AsType[LostParts](err)
 	case OfDisk(err) || hosts || sandbox.HostAtFault(err):
-		report.Cause, report.Fault = api.Cause_CAUSE_MACHINE, api.Fault_FAULT_MACHINE
+		report.Cause = api.Cause_CAUSE_MACHINE
 	case errors.Is(err, syscall.ENAMETOOLONG):
 		report.Outcome = api.Outcome_OUTCOME_FAILED
 	default:
-		report.Cause, report.Fault = api.Cause_CAUSE_UNEXPLAINED, api.Fault_FAULT_UNEXPLAINED
+		report.Cause = api.Cause_CAUSE_UNEXPLAINED
 	}
 	report.Reason = Brief(err.Error())
 }

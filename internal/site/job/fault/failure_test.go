@@ -10,14 +10,14 @@ import (
 )
 
 func TestOnlyADisksOwnWordBlamesTheMachine(t *testing.T) {
-	for want, err := range map[api.Fault]error{
-		api.Fault_FAULT_MACHINE:     OfRead(nil, fmt.Errorf("write: %w", syscall.ENOSPC)),
-		api.Fault_FAULT_UNSPECIFIED: OfRead(nil, errors.New("no cache answers")),
-		api.Fault_FAULT_UNEXPLAINED: errors.New("something new"),
+	for want, err := range map[api.Cause]error{
+		api.Cause_CAUSE_MACHINE:     OfRead(nil, fmt.Errorf("write: %w", syscall.ENOSPC)),
+		api.Cause_CAUSE_GRID:        OfRead(nil, errors.New("no cache answers")),
+		api.Cause_CAUSE_UNEXPLAINED: errors.New("something new"),
 	} {
 		var r api.Report
 		Explain(&r, err)
-		if r.GetOutcome() != api.Outcome_OUTCOME_SYSTEM_FAULT || r.GetFault() != want {
+		if r.GetOutcome() != api.Outcome_OUTCOME_SYSTEM_FAULT || r.GetCause() != want {
 			t.Errorf("%v is %v, want %v", err, &r, want)
 		}
 	}
