@@ -1,0 +1,49 @@
+// Package autosave takes images of a program that knows nothing of saving, and resumes them on another machine. It needs no privilege.
+//
+// A Keeper lives in a sandbox's supervisor, beside the tracer. The rule is that a program resumes exactly, or starts again:
+//
+//   - An image is taken while every thread is held still, and has the processes, their memory, their open files and the writable folders.
+//   - Only state that is on a list is saved. A system call that is not on the list in calls.go, or an open file or a mapping of
+//     an unknown kind, declines the save. The program goes on unharmed, and the caller tries again later.
+//   - A resume is refused on another Class of machine, or if a file that the program has used outside its own folders differs.
+//   - No clock moves while the program is held or away. One that cannot be made to stand still ends saving when it is read,
+//     and if a gap has been hidden by then, the run is Exposed and must start again.
+//
+// journal/saving-unmodified-programs.md has the alternatives, and what a program can still see.
+package autosave
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Class names the machines that can resume each other's images: those with one processor and one series of Linux.
+// It is empty on a machine that cannot save.
+func Class() string {
+	var kernel unix.Utsname
+	processors, err := os.ReadFile("/proc/cpuinfo")
+	if runtime.GOARCH != "amd64" || err != nil || unix.Uname(&kernel) != nil {
+		return ""
+	}
+	return classOf(string(processors), unix.ByteSliceToString(kernel.Release[:]))
+}
+
+// classOf goes by the model's name too, which fixes the rate of the time stamp counter.
+func classOf(processors, release string) string {
+	first, _, _ := strings.Cut(processors, "\n\n")
+	version := strings.SplitN(release+"..", ".", 3)
+	text := version[0] + "." + version[1] + "\n"
+	for line := range strings.Lines(first) {
+		if name, _, _ := strings.Cut(line, ":"); slices.Contains([]string{"vendor_id", "cpu family", "model", "model name", "flags"}, strings.TrimSpace(name)) {
+			text += line
+		}
+	}
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:6])
+}
