@@ -25,6 +25,9 @@ const (
 	// FuseTag is on those whose files can fetch what is read. The others copy the inputs of STREAM_AS_FILE whole.
 	FuseTag = ownTag + "fuse"
 
+	// ClassTag is followed by a digest of what an image of a process needs of its processor and kernel. Only pilots that can resume one have it.
+	ClassTag = ownTag + "class:"
+
 	ownTag = "tess="
 	// The matchmaker gives a sitesTag to the pilots that have one of its sites' tokens, and takes no pilot's word for it.
 	sitesTag = ownTag + "site:"

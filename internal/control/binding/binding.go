@@ -104,7 +104,7 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 	b.batch.Sign(&binding.OutputCapability, auth.Store, output)
 	// Any output may have to be parked on the caches.
 	b.batch.Sign(&binding.CheckpointCapability, auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id, Stock: stock})
-	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
+	if job.Saves || binding.GetProgram().GetAutoSave() || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
 		earlier, err := b.resumable(piece)
 		if err != nil {
 			return nil, err

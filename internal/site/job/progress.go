@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/job/saves"
 )
 
@@ -75,11 +76,24 @@ func (a *Attempt) snapshot() *saves.Save {
 	return &saves.Save{Progress: a.progress, Sound: a.probation.wait, Logs: []parcel.Source{a.stdout.Snapshot(), a.stderr.Snapshot()}}
 }
 
+// ImageEvery is the work after which the next image of the program is due, if the last stopped it for so long.
+// It changes as the program grows and as images are stored, so ask again before taking one.
+func (a *Attempt) ImageEvery(pause time.Duration) time.Duration {
+	cost := pace.FirstImage(a.meter.Usage().GetPeakMemoryBytes())
+	if last := a.saver.LastImage(); last.Took > 0 {
+		cost = pace.ImageCost{Bytes: last.Bytes, Sending: last.Took}
+	}
+	cost.Pause = pause
+	return pace.ImageTerms{
+		Lease: api.Duration(a.runner.cfg.Settings().GetLeaseS()), Most: api.Duration(a.b.GetProgram().GetSaveEveryS()), Life: api.Duration(a.b.GetMachineLifeS()),
+	}.Interval(cost)
+}
+
 // saves reports whether the job has progress to keep, and somewhere to keep it.
 func (a *Attempt) saves() bool {
 	program := a.b.GetProgram()
 	beforeMerge := len(program.GetMerge()) > 0 && a.b.GetCheckpointCapability() != "" // an earlier release's leader gives none for that
-	return a.runner.cfg.Checkpoints != nil && !a.plan.Gathers() && (a.plan.Steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
+	return a.runner.cfg.Checkpoints != nil && !a.plan.Gathers() && (a.plan.Steps() > 1 || program.GetCheckpoint() != "" || program.GetAutoSave() || beforeMerge)
 }
 
 // resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh, but a racer gives up, since it could not win.
@@ -131,6 +145,7 @@ func (a *Attempt) load(ctx context.Context) error {
 	}
 	a.progress = found.Progress
 	a.meter.NoteSave(a.progress.Ran, outputs.SizeOf(a.progress.State), false, false)
+	a.meter.NoteResumed(a.progress.Ran)
 	// The loaded copy may be the last, or lie in a region that is about to go.
 	found.CopyOf = &loaded.Version
 	a.saver.Offer(found)

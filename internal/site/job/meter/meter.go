@@ -24,23 +24,26 @@ type Meter struct {
 	// yieldAfter is the least time for which a read waits; 0 is for ever.
 	yieldAfter time.Duration
 
-	mu         sync.Mutex
-	waiters    int
-	waitingAt  time.Time
-	waited     time.Duration
-	changed    time.Time     // when a wait last began or ended
-	cpu        time.Duration // of the runs that have ended
-	running    time.Duration // and of the one under way
-	peakMemory int64
-	read       int64
-	missed     int64
-	saves      uint32
-	serial     uint64
-	saveBytes  int64
-	saved      time.Duration
-	advanced   bool // a save holds progress of this attempt's own
-	unsaved    string
-	tooLarge   bool // is the cause of that
+	mu                sync.Mutex
+	waiters           int
+	waitingAt         time.Time
+	waited            time.Duration
+	changed           time.Time     // when a wait last began or ended
+	cpu               time.Duration // of the runs that have ended
+	running           time.Duration // and of the one under way
+	peakMemory        int64
+	read              int64
+	missed            int64
+	saves             uint32
+	serial            uint64
+	saveBytes         int64
+	saved             time.Duration
+	advanced          bool // a save holds progress of this attempt's own
+	unsaved           string
+	tooLarge          bool   // is the cause of that
+	needs             string // see api.Usage, as for the next three
+	resumed           time.Duration
+	refused, declined string
 	// workedAtSave is how long the attempt had run, less its stalls, at its last save.
 	workedAtSave time.Duration
 
@@ -61,6 +64,7 @@ func (m *Meter) Usage() *api.Usage {
 		WallS: time.Since(m.start).Seconds(), CpuS: (m.cpu + m.running).Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
 		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
 		Unsaved: m.unsaved, SaveSerial: m.serial, SaveTooLarge: m.tooLarge,
+		SaveNeeds: m.needs, ResumedS: m.resumed.Seconds(), Refused: m.refused, Declined: m.declined,
 	}
 }
 
@@ -127,6 +131,34 @@ func (m *Meter) NoteSave(ran time.Duration, bytes int64, stored, advanced bool) 
 		m.advanced = m.advanced || advanced
 	}
 	m.saved, m.saveBytes = ran, bytes
+}
+
+// NoteNeeds records the tag that a machine needs to go on from the newest save, if any.
+func (m *Meter) NoteNeeds(tag string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.needs = tag
+}
+
+// NoteResumed records that the attempt has loaded a save of so much run time.
+func (m *Meter) NoteResumed(ran time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.resumed = ran
+}
+
+// NoteRefused records why the image in that save could not be resumed. Only the run time of its finished steps is then kept.
+func (m *Meter) NoteRefused(cause string, kept time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.refused, m.resumed = fault.Brief(cause), kept
+}
+
+// NoteDeclined records why no image could be taken just now, or with "" that one has been.
+func (m *Meter) NoteDeclined(cause string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.declined = fault.Brief(cause)
 }
 
 // NoteSerial records the number of a stored save of the attempt's own, which the next will look for.

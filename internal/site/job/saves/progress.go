@@ -18,6 +18,8 @@ type Progress struct {
 	CPU time.Duration
 	// CountedCPU is what the attempt had used when the work since that began.
 	CountedCPU time.Duration
+	// Class is set if State is an image of processes. It follows api.ClassTag on the machines that can resume it.
+	Class string
 	// Exited is set if the program left State as it ended, so that the logs match it. One that saves as it runs prints on meanwhile.
 	Exited bool
 	// Resumed is set once the program has started from a state that the logs may not match.
@@ -107,7 +109,9 @@ func (p *Progress) Skipped() (list []*api.Skipped) {
 // SetState puts a program's new state, or none, in place of the last.
 func (p *Progress) SetState(state []outputs.File) {
 	p.Stale = append(p.Stale, p.State...)
-	p.State = state
+	if p.State = state; len(state) == 0 {
+		p.Class = ""
+	}
 }
 
 // SkippedRanges is Skipped, for a whole job that goes by entries. Where a job is cut, steps with no entries may fall in runs of their own. If the program

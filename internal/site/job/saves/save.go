@@ -48,6 +48,7 @@ type note struct {
 	First    int           `json:"first,omitempty"`
 	Runs     []Finished    `json:"runs,omitempty"`
 	State    []shaped      `json:"state,omitempty"`
+	Class    string        `json:"class,omitempty"`
 	Exited   bool          `json:"exited,omitempty"`
 	Resumed  bool          `json:"resumed,omitempty"`
 	Vetted   bool          `json:"vetted,omitempty"`
@@ -73,7 +74,7 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 		}
 	}
 	list = slices.Concat(list, outputs.Sources("state/", s.State), s.Logs)
-	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, CPU: s.CPU, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced, Site: s.Site}
+	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, CPU: s.CPU, First: s.First, Runs: s.Done, Class: s.Class, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced, Site: s.Site}
 	for _, f := range s.State {
 		if f.Shape != nil {
 			n.State = append(n.State, shaped{[]byte(f.Name), *f.Shape})
@@ -94,7 +95,7 @@ func readNote(text []byte) (*Save, error) {
 	if n.Version < 1 || n.Version > noteVersion {
 		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, noteVersion)
 	}
-	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, CPU: n.CPU, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
+	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, CPU: n.CPU, Class: n.Class, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
 	for len(s.Done) < n.Count {
 		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
 	}
@@ -156,7 +157,7 @@ func (s *Save) Confine(first, end int, logHead int64) error {
 	if s.Next() < end || s.Next() == end && len(s.State) == 0 {
 		return nil
 	}
-	s.Done, s.State = slices.DeleteFunc(s.Done, func(done Finished) bool { return done.End > end }), nil
+	s.Done, s.State, s.Class = slices.DeleteFunc(s.Done, func(done Finished) bool { return done.End > end }), nil, ""
 	var last Finished
 	if len(s.Done) > 0 {
 		last = s.Done[len(s.Done)-1]

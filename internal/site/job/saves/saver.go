@@ -38,7 +38,21 @@ type Saver struct {
 
 	settled time.Duration // see Stored
 	News    chan struct{} // told when a save is stored or given up
+	cost    Cost          // of the last image that was stored
 	failing time.Time     // since when no cache has taken a save
+}
+
+// Cost is what the storing of a save took.
+type Cost struct {
+	Bytes int64 // that the save before it did not have
+	Took  time.Duration
+}
+
+// LastImage is the cost of the last image that was stored, or zero.
+func (s *Saver) LastImage() Cost {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cost
 }
 
 // Config is what a saver needs of its attempt.
@@ -85,7 +99,7 @@ func (s *Saver) Offer(next *Save) {
 	if s.waiting != nil {
 		next.Stale = append(next.Stale, s.waiting.Stale...)
 	}
-	if s.waitingSince.IsZero() && next.CopyOf == nil && !next.forked {
+	if s.waitingSince.IsZero() && next.CopyOf == nil && !next.forked && next.Class == "" {
 		s.waitingSince = time.Now()
 	}
 	s.waiting = next

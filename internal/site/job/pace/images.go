@@ -1,0 +1,48 @@
+package pace
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// A program that the pilot saves by itself is saved as often as pays. If a save costs c and machines are lost every m,
+// an interval t wastes c/t in saving and t/2m in work done again, which is least at t = sqrt(2cm).
+
+const (
+	// An interval is between these many leases: 5 and 30 minutes by default.
+	leastImageLeases, mostImageLeases = 5, 30
+	// mostImageShare of a job's time may go in pauses, unless that would take it past the longest interval.
+	mostImageShare = 0.01
+	// slotBytesPerS makes bytes a cost in a slot's time. A slot's part of its site's link is a few MB/s, so a save that is
+	// quick only because the link is idle would fill it if every job saved as often.
+	slotBytesPerS = 5e6
+)
+
+// ImageCost is what an image took, or is expected to.
+type ImageCost struct {
+	Pause   time.Duration // of the program
+	Bytes   int64         // that had changed, packed
+	Sending time.Duration // until they were stored, which grows when a link or a cache is crowded
+}
+
+// FirstImage is the cost that is expected of a program with so much memory.
+func FirstImage(memory int64) ImageCost { return ImageCost{Bytes: memory / 2} }
+
+// ImageTerms is what bounds a job's intervals.
+type ImageTerms struct {
+	Lease time.Duration
+	Most  time.Duration // the user's --save-every, if any
+	Life  time.Duration // the mean time until such a machine is reclaimed; zero if it never is
+}
+
+// Interval is the work after which the next image is due.
+func (t ImageTerms) Interval(last ImageCost) time.Duration {
+	most := cmp.Or(t.Most, mostImageLeases*t.Lease)
+	if t.Life <= 0 {
+		return most
+	}
+	cost := last.Pause.Seconds() + max(last.Sending.Seconds(), float64(last.Bytes)/slotBytesPerS)
+	best := max(math.Sqrt(2*cost*t.Life.Seconds()), last.Pause.Seconds()/mostImageShare, (leastImageLeases * t.Lease).Seconds())
+	return time.Duration(min(best, most.Seconds()) * float64(time.Second))
+}
