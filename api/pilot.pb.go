@@ -10,12 +10,11 @@
 package api
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1050,6 +1049,11 @@ type Usage struct {
 	Vetted          bool                   `protobuf:"varint,313,opt,name=vetted,proto3" json:"vetted,omitempty"`                                       // it may be reused: no pilot of release 0.7 or before had a hand in it, and it notes what it read of a site's mounts
 	Untraced        bool                   `protobuf:"varint,314,opt,name=untraced,proto3" json:"untraced,omitempty"`                                   // some of its work was done without tracing, so a brief fault may have gone unseen
 	OfferedNothing  bool                   `protobuf:"varint,340,opt,name=offered_nothing,json=offeredNothing,proto3" json:"offered_nothing,omitempty"` // of a handout: its ticket had no work to reuse
+	SaveNeeds       string                 `protobuf:"bytes,940,opt,name=save_needs,json=saveNeeds,proto3" json:"save_needs,omitempty"`                 // a tag without which a machine cannot go on from its newest save
+	Seals           bool                   `protobuf:"varint,941,opt,name=seals,proto3" json:"seals,omitempty"`                                         // its saves are sealed with Binding.save_key
+	ResumedS        float64                `protobuf:"fixed64,942,opt,name=resumed_s,json=resumedS,proto3" json:"resumed_s,omitempty"`                  // the run time in the save that it went on from
+	Refused         string                 `protobuf:"bytes,943,opt,name=refused,proto3" json:"refused,omitempty"`                                      // why it could not go on from the image that it loaded, and started that step again
+	Declined        string                 `protobuf:"bytes,944,opt,name=declined,proto3" json:"declined,omitempty"`                                    // why its last try at an image was given up, until one succeeds
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1250,6 +1254,41 @@ func (x *Usage) GetOfferedNothing() bool {
 		return x.OfferedNothing
 	}
 	return false
+}
+
+func (x *Usage) GetSaveNeeds() string {
+	if x != nil {
+		return x.SaveNeeds
+	}
+	return ""
+}
+
+func (x *Usage) GetSeals() bool {
+	if x != nil {
+		return x.Seals
+	}
+	return false
+}
+
+func (x *Usage) GetResumedS() float64 {
+	if x != nil {
+		return x.ResumedS
+	}
+	return 0
+}
+
+func (x *Usage) GetRefused() string {
+	if x != nil {
+		return x.Refused
+	}
+	return ""
+}
+
+func (x *Usage) GetDeclined() string {
+	if x != nil {
+		return x.Declined
+	}
+	return ""
 }
 
 type Report struct {
@@ -2042,6 +2081,8 @@ type Binding struct {
 	Seeds                *Seeds                 `protobuf:"bytes,301,opt,name=seeds,proto3" json:"seeds,omitempty"`                                                                         // unset unless its task uses them
 	With                 []*NamedInputs         `protobuf:"bytes,302,rep,name=with,proto3" json:"with,omitempty"`                                                                           // for every step, as whole files. A merge of pieces has none.
 	Friends              []*NamedInputs         `protobuf:"bytes,303,rep,name=friends,proto3" json:"friends,omitempty"`                                                                     // each has one file for each of inputs
+	SaveKey              []byte                 `protobuf:"bytes,940,opt,name=save_key,json=saveKey,proto3" json:"save_key,omitempty"`                                                      // seals its job's saves. No cache or store has it.
+	MachineLifeS         float64                `protobuf:"fixed64,941,opt,name=machine_life_s,json=machineLifeS,proto3" json:"machine_life_s,omitempty"`                                   // the mean time until a machine of its site is reclaimed, as measured; 0 if it never is
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2284,6 +2325,20 @@ func (x *Binding) GetFriends() []*NamedInputs {
 		return x.Friends
 	}
 	return nil
+}
+
+func (x *Binding) GetSaveKey() []byte {
+	if x != nil {
+		return x.SaveKey
+	}
+	return nil
+}
+
+func (x *Binding) GetMachineLifeS() float64 {
+	if x != nil {
+		return x.MachineLifeS
+	}
+	return 0
 }
 
 type Reuse struct {
@@ -2929,6 +2984,7 @@ type Resume struct {
 	DoubtS         float64                `protobuf:"fixed64,432,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                       // with ran_on: a lead within one step counts only beyond this, since its machine may have been slower
 	RanOn          bool                   `protobuf:"varint,431,opt,name=ran_on,json=ranOn,proto3" json:"ran_on,omitempty"`                           // it may have run on after it was given up, and saved more than the attempts after it
 	ForkCapability string                 `protobuf:"bytes,430,opt,name=fork_capability,json=forkCapability,proto3" json:"fork_capability,omitempty"` // set for a racer's saves, which are filed apart
+	Sealed         bool                   `protobuf:"varint,940,opt,name=sealed,proto3" json:"sealed,omitempty"`                                      // all that may have saved there sealed their saves, so any other is false
 	WaitedS        float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`                      // in the first of a list: how long earlier attempts may have waited for the last save
 	Heard          []string               `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`                                           // in the first of a list: addresses of servers that are up. If it may lie with one that the pilot cannot reach, the job is given back.
 	unknownFields  protoimpl.UnknownFields
@@ -3026,6 +3082,13 @@ func (x *Resume) GetForkCapability() string {
 		return x.ForkCapability
 	}
 	return ""
+}
+
+func (x *Resume) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
 }
 
 func (x *Resume) GetWaitedS() float64 {
@@ -3770,7 +3833,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"first_step\x18\x01 \x01(\rR\tfirstStep\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x15\n" +
 	"\x06took_s\x18\x03 \x01(\x01R\x05tookS\x12\x17\n" +
-	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\x89\x06\n" +
+	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\x96\a\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -3804,7 +3867,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"failed_run\x18\xb8\x02 \x01(\v2\x12.tess.v1.StepRangeR\tfailedRun\x12\x17\n" +
 	"\x06vetted\x18\xb9\x02 \x01(\bR\x06vetted\x12\x1b\n" +
 	"\buntraced\x18\xba\x02 \x01(\bR\buntraced\x12(\n" +
-	"\x0foffered_nothing\x18\xd4\x02 \x01(\bR\x0eofferedNothingJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
+	"\x0foffered_nothing\x18\xd4\x02 \x01(\bR\x0eofferedNothing\x12\x1e\n" +
+	"\n" +
+	"save_needs\x18\xac\a \x01(\tR\tsaveNeeds\x12\x15\n" +
+	"\x05seals\x18\xad\a \x01(\bR\x05seals\x12\x1c\n" +
+	"\tresumed_s\x18\xae\a \x01(\x01R\bresumedS\x12\x19\n" +
+	"\arefused\x18\xaf\a \x01(\tR\arefused\x12\x1b\n" +
+	"\bdeclined\x18\xb0\a \x01(\tR\bdeclinedJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
@@ -3881,7 +3950,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x02 \x01(\tR\n" +
-	"capability\"\x80\n" +
+	"capability\"\xc3\n" +
 	"\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
@@ -3914,7 +3983,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04meta\x18\xac\x02 \x03(\v2\x1a.tess.v1.Binding.MetaEntryR\x04meta\x12%\n" +
 	"\x05seeds\x18\xad\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12)\n" +
 	"\x04with\x18\xae\x02 \x03(\v2\x14.tess.v1.NamedInputsR\x04with\x12/\n" +
-	"\afriends\x18\xaf\x02 \x03(\v2\x14.tess.v1.NamedInputsR\afriends\x1a9\n" +
+	"\afriends\x18\xaf\x02 \x03(\v2\x14.tess.v1.NamedInputsR\afriends\x12\x1a\n" +
+	"\bsave_key\x18\xac\a \x01(\fR\asaveKey\x12%\n" +
+	"\x0emachine_life_s\x18\xad\a \x01(\x01R\fmachineLifeS\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
@@ -3972,7 +4043,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"other_path\x18\x05 \x01(\tR\totherPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd2\x02\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
@@ -3982,7 +4053,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\ahandout\x18/ \x01(\x06R\ahandout\x12\x18\n" +
 	"\adoubt_s\x18\xb0\x03 \x01(\x01R\x06doubtS\x12\x16\n" +
 	"\x06ran_on\x18\xaf\x03 \x01(\bR\x05ranOn\x12(\n" +
-	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\x19\n" +
+	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\x17\n" +
+	"\x06sealed\x18\xac\a \x01(\bR\x06sealed\x12\x19\n" +
 	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\x12\x14\n" +
 	"\x05heard\x18\a \x03(\tR\x05heard\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
