@@ -128,6 +128,7 @@ func newSimulateCommand() *cobra.Command {
 	addWhatIfFlags(cmd, &model.Product)
 	f.BoolVar(&model.Factories, "factories", false, "start the clouds' machines where a budget that their factories share would have them")
 	cmd.MarkFlagsMutuallyExclusive("factories", "tight-bound") // which counts each region's slots
+	f.BoolVar(&model.Table, "table", false, "also print where each run's time went, and why its last jobs were last")
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&model.UnnamedColumns, "unnamed-columns", false, "have no user name any columns, so that they are learned from each task's first job")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
@@ -234,5 +235,11 @@ func printSimulations(w io.Writer, rows [][]simulation) error {
 			fmt.Fprintf(table, "%s has events that the model leaves out: %s\n", row[0].Scenario, strings.Join(slices.Sorted(maps.Keys(out)), ", "))
 		}
 	}
-	return table.Flush()
+	err := table.Flush()
+	for _, run := range slices.Concat(rows...) {
+		if run.Table != nil {
+			fmt.Fprintf(w, "\n## %s, seed %d, %s\n\n%s", run.Scenario, run.Seed, run.Policy, run.Table)
+		}
+	}
+	return err
 }

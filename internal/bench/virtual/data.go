@@ -307,6 +307,7 @@ func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done
 			seen := r.seen[id]
 			r.fromOrigins, r.distinct = r.fromOrigins+bytes, r.distinct+w.blocks.add(f, &seen, landed)
 			r.seen[id] = seen
+			w.noteLanding(r, id, bytes)
 		}
 		w.store(r, id, landed)
 	}

@@ -68,6 +68,7 @@ func deliver(w *world, bytes float64, from *region, by *store) {
 	by.turns.take(func(endTurn func()) {
 		pourOrDo(bytes, func() {
 			w.undelivered, w.delivered = w.undelivered-1, w.now
+			w.noteDelivery(from, bytes)
 			endTurn()
 		}, from.out, by.deliveries)
 	})

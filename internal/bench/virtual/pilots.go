@@ -112,6 +112,7 @@ func (w *world) interrupt(a *attempt, cause api.Cause) {
 		j.saved, j.savedIn = min(kept, a.goal*(1-1e-9)), a.pilot.region.name
 	}
 	w.redone += (a.done - kept) * float64(j.Cores)
+	w.noteStay(a, cause, a.done-kept)
 }
 
 // repace shares a pilot's GPUs among the attempts that need them.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/spent"
 )
 
 // Result is what one run came to. Where a replay's report has the same figure, it has the same key.
@@ -49,6 +50,8 @@ type Result struct {
 	HeapBytes int64 `json:"heap_bytes,omitempty"`
 	// Night is there for an extended scenario, or one of several nights.
 	Night *Night `json:"night,omitempty"`
+	// Table is there if Options.Table asks for it.
+	Table *spent.Table `json:"table,omitempty"`
 }
 
 // Night says where the scored night's time and bytes went. Hours are those that the scenario stands for.
@@ -112,6 +115,9 @@ type tally struct {
 	planning, longestPlan time.Duration
 	peakHeap              int64
 
+	sheet    *spent.Sheet // or nil
+	surveyed surveyed
+
 	meter             Meter
 	earlierWork       float64 // that of the nights before the scored one
 	nearly, delivered float64 // when 99% of the work was committed, and the last output reached the centre
@@ -132,6 +138,7 @@ func (w *world) beginScoring() {
 }
 
 func (w *world) account() {
+	w.survey()
 	w.presentS += float64(w.present) * w.step
 	for s, n := range w.cores {
 		w.seconds[s] += float64(n) * w.step
@@ -202,6 +209,9 @@ func (w *world) result() *Result {
 	}
 	if !r.Finished {
 		r.FinishS = w.LimitS - w.ScoredFromS
+	}
+	if w.sheet != nil {
+		r.Table = w.sheet.Table(w.ScoredFromS+r.FinishS, r.Finished)
 	}
 	r.OverBound = r.FinishS / w.Bounds.FinishS
 	r.SlotS.Computing, r.SlotS.Stalled, r.SlotS.Redone = w.seconds[computing]-w.redone, w.seconds[stalled]+w.seconds[reading], w.redone

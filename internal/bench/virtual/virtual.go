@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/spent"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -41,6 +42,8 @@ type Options struct {
 	// Factories has the clouds' machines started by factories that share a budget, and so where the plan wants them. It is off because
 	// scenarios say where their machines are. Turn it on to see what a budget gains; see journal/shared-budget.md.
 	Factories bool
+	// Table fills Result.Table. It is off because it costs about a fifth more CPU; turn it on to see why a night took so long. See journal/where-the-time-goes.md.
+	Table bool
 	Product
 
 	oracle func(*world) // called at each step, by tests that try to beat the bound
@@ -99,6 +102,9 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	w.attempts, w.pieceStartS = map[schedule.AttemptID]*attempt{}, s.PieceStartS()
 	w.selections = selections{w, map[uint64]*scenario.Job{}, map[*task]*schedule.Scheduler{}}
 	w.agenda = agenda{step: w.step, later: map[int64][]event{}}
+	if o.Table {
+		w.sheet = spent.NewSheet(s)
+	}
 	w.loadData()
 	w.loadWork()
 

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -83,6 +84,7 @@ type attempt struct {
 	missed   float64
 
 	bound, stalledS float64
+	began           float64 // when it first computed
 	pace            float64 // seconds of compute in a second
 	fullPace        float64 // that, if it shares no GPU
 	lag             float64 // how much longer than its compute that has taken
@@ -212,7 +214,7 @@ func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 		a.steps = w.stepsOf(j.job)
 		a.from, a.goal = max(a.from, a.steps.begin(int(b.ID.Piece))), a.steps.begin(int(j.end))
 	}
-	a.done, a.pace = a.from, w.startingPace(a)
+	a.done, a.until, a.pace = a.from, a.from, w.startingPace(a)
 	a.fullPace = a.pace
 	w.bindings++
 	w.attempts[a.id], j.live = a, append(j.live, a)
@@ -274,7 +276,7 @@ func (w *world) prepare(a *attempt) (wait float64, goesOn bool) {
 	} else if lost {
 		j.saved, j.savedLag, j.savedIn = 0, 0, ""
 		a.from = a.steps.begin(int(j.id.Piece))
-		a.done = a.from
+		a.done, a.until = a.from, a.from
 	}
 	if j.GPUs > 0 {
 		w.repace(a.pilot)
@@ -403,6 +405,7 @@ func (w *world) advance(a *attempt) {
 		return
 	}
 	wakes := a.wakes
+	a.began = cmp.Or(a.began, w.now)
 	w.after((a.until-a.done)/a.pace, func() {
 		if a.wakes == wakes {
 			a.since = math.Inf(-1)
@@ -414,6 +417,7 @@ func (w *world) advance(a *attempt) {
 // finish sends a's output over the link, and then reports it.
 func (w *world) finish(a *attempt) {
 	w.become(a, over)
+	w.noteStay(a, api.Cause_CAUSE_UNSPECIFIED, 0)
 	j, p, r := a.job, a.pilot, a.pilot.region
 	p.attempts = slices.DeleteFunc(p.attempts, func(o *attempt) bool { return o == a })
 	if j.twin != nil {
@@ -453,6 +457,7 @@ func (w *world) report(a *attempt) {
 	}
 	w.selections.teach(t)
 	w.commit(a.job.job, a.pilot.region)
+	w.noteCommit(a)
 	w.end(a.job)
 }
 
