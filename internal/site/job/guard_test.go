@@ -9,9 +9,16 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/job/local"
 )
+
+const changedOnDisk = "changed on this machine's disk"
+
+// eachWayToRead runs a test with a traced program that reads its input, and with an untraced one of which the pilot cannot know that it does not.
+func eachWayToRead(t *testing.T, test func(m *machine, read string)) {
+	t.Run("traced", func(t *testing.T) { test(newMachine(t), `cat "$input"`) })
+	t.Run("untraced", func(t *testing.T) { test(newMachine(t, untraced), "") })
+}
 
 // rot changes a file's bytes and keeps its size and date.
 func rot(path string) error {
@@ -39,7 +46,7 @@ func TestNothingMadeFromDamagedSoftwareIsKept(t *testing.T) {
 				t.Skip(err)
 			}
 			files, right := map[string]string{"table": "thirteen long"}, map[string]string{"stdout": "thirteen long"}
-			b, paused := shell("cat /opt/env/table; true"), shell(pause)
+			b, paused := shell("cat /opt/env/table; true"), shell(pause+"cat /opt/env/table; true")
 			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(files)}
 			paused.Software = b.GetSoftware()
 			r.runDisturbed(paused, Options{}, func(*Attempt) { r.harm(13, how) }).ends(machineAtFault, local.ErrDamaged.Error())
@@ -56,9 +63,9 @@ func TestNothingMadeFromDamagedSoftwareIsKept(t *testing.T) {
 func TestNothingMadeFromARottenInputIsKept(t *testing.T) {
 	r := newRotting(t)
 	r.keepInputs(1<<20, time.Minute)
-	b := shell(pause, "{input}")
+	b := shell(pause+"tail -c 1 $1", "{input}")
 	b.Inputs = []*api.Input{r.input("a", strings.Repeat("a", 777))}
-	r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(777, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+	r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(777, rot) }).ends(machineAtFault, changedOnDisk)
 	b.Program.Command[2] = "head -c 1 $1"
 	r.run(b).gives(map[string]string{"stdout": "a"})
 }
@@ -86,9 +93,11 @@ func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
 }
 
 func TestNothingIsKeptOfAShortRunWithRotInALargeInput(t *testing.T) {
-	m, b := newMachine(t), shell(pause, "{input}")
-	b.Inputs = []*api.Input{m.input("a", "thirteen long")}
-	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+	eachWayToRead(t, func(m *machine, read string) {
+		b := shell("input=$1; "+pause+read, "{input}")
+		b.Inputs = []*api.Input{m.input("a", "thirteen long")}
+		m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, changedOnDisk)
+	})
 }
 
 func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
@@ -101,16 +110,18 @@ func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
 }
 
 func TestNothingIsKeptOfASliceWithRotInAnInputThatTheNextReadsToo(t *testing.T) {
-	m, b := newMachine(t), shell(`[ $1 = 0 ] || exec sleep 20; `+pause, "{slice}", "{input}")
-	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
-	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
-	if m.saved != nil {
-		t.Error("a step was saved")
-	}
+	eachWayToRead(t, func(m *machine, read string) {
+		b := shell(`input=$2; [ $1 = 0 ] || exec sleep 20; `+pause+read, "{slice}", "{input}")
+		b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
+		m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, changedOnDisk)
+		if m.saved != nil {
+			m.t.Error("a step was saved")
+		}
+	})
 }
 
 func TestASliceDoesNotWaitForItsInputToBeReadAgain(t *testing.T) {
-	m, b := newMachine(t), shell(pause, "{slice}", "{input}")
+	m, b := newMachine(t, untraced), shell(pause, "{slice}", "{input}")
 	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
 	var resume func()
 	var stuck *time.Timer
@@ -127,17 +138,18 @@ func TestASliceDoesNotWaitForItsInputToBeReadAgain(t *testing.T) {
 }
 
 func TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead(t *testing.T) {
-	r := newRotting(t)
-	if err := r.runner.cfg.Sandboxes.Isolation(); err != nil {
-		t.Skip(err)
-	}
-	b := saving(counter, 600)
-	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
+	r := newTracedRotting(t)
+	warm, b := shell("cat /opt/env/table >/dev/null"), saving("cat /opt/env/table >/dev/null; "+counter, 600)
+	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": strings.Repeat("x", 100_000), "unused": "thirteen long"})}
+	warm.Software = b.GetSoftware()
+	r.run(warm).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
 	given, deadline := make(chan struct{}), time.Time{}
 	r.runDisturbed(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}, func(a *Attempt) {
 		t.Cleanup(a.runner.store.StallReads())
 		deadline = time.Now().Add(2 * time.Second)
 		close(given)
 	}).ends(reclaimedOutcome, "reclaimed")
-	bugtest.Shows(t, r.saved == nil, "2105: the save waits for the read, which outlasts the notice", "a save")
+	if r.saved == nil {
+		t.Error("the save has waited for a read, which outlasts the notice")
+	}
 }

@@ -50,7 +50,7 @@ func newMachine(t testing.TB, change ...func(*sandbox.Config, *Config)) *machine
 	}
 	m := &machine{t: t, files: map[uint64]string{}, reads: map[uint64]int{}, settings: &api.Settings{LeaseS: 60}}
 	box := sandbox.Config{Dir: t.TempDir(), MaxIdle: 4}
-	cfg := Config{Dir: t.TempDir(), Source: m, Checkpoints: m, Settings: func() *api.Settings { return m.settings }, SoftwareBytes: 1 << 20, StartTime: 2 * time.Second}
+	cfg := Config{Dir: t.TempDir(), Source: m, Checkpoints: m, Settings: func() *api.Settings { return m.settings }, SoftwareBytes: 1 << 20, MemoryBytes: 1 << 30, StartTime: 2 * time.Second}
 	cfg.StopSlack = time.Hour // or a starved machine would start programs again; see longStopsCount
 	for _, f := range change {
 		f(&box, &cfg)

@@ -61,15 +61,14 @@ const folderLook = 10 * time.Second
 
 // record is what may speak against one run. Nothing in it is ever cleared.
 type record struct {
-	ctx     context.Context
-	a       *Attempt
-	disk    *diskRecord
-	checked *time.Time // when its work was last taken, or it began
+	ctx  context.Context
+	a    *Attempt
+	disk *diskRecord
 }
 
 // startRecord begins the record of a run, which lasts until ctx ends.
 func (a *Attempt) startRecord(ctx context.Context) record {
-	return record{ctx, a, a.runner.disk.watch(ctx, a.box), new(time.Now())}
+	return record{ctx, a, a.runner.disk.watch(ctx, a.box)}
 }
 
 // spoilt returns why the run cannot be trusted, as far as that is known at little cost.
@@ -90,9 +89,7 @@ func (r record) spoilt() error {
 // and the kernel merges signals, so they cannot be counted.
 func (r record) check(failed bool) error {
 	r.disk.lookAgain(failed)
-	work := time.Since(*r.checked)
-	*r.checked = time.Now()
-	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(r.a.rewrites...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
+	return cmp.Or(local.Reread(r.a.shown...), r.a.box.CheckCopies(r.a.rewrites...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
 		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
 }
 
@@ -117,7 +114,7 @@ func (r record) leftRead(failed bool) error {
 	return r.a.inputs.Left()
 }
 
-// A probation lasts until a run's software, and the inputs that stay, have been read again. For one that was not traced, it also lasts until a
+// A probation lasts until what a run has used of its software, and of the inputs that stay, has been checked. For one that was not traced, it also lasts until a
 // signal which ended it would have reached its supervisor too. Later runs go on meanwhile, but nothing that holds its work leaves the machine.
 type probation struct {
 	over chan struct{}
@@ -134,13 +131,18 @@ func (a *Attempt) startProbation() {
 	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || len(unread) > 0
 	earlier, box, p := a.probation, a.box, &probation{over: make(chan struct{}), long: long}
 	a.probation = p
-	reread := slices.Concat(unread, a.setup.held).RereadLater()
+	whole, checkUsed := slices.Concat(unread, a.setup.held), func() error { return nil }
+	if used, known := box.SoftwareUsed(); known && a.setup.software != nil {
+		whole = slices.DeleteFunc(whole, func(it *local.Item) bool { return it == a.setup.software })
+		checkUsed = a.setup.software.CheckUsedLater(used)
+	}
+	checkWhole := whole.CheckLater()
 	skew := skewOf(box)
 	time.AfterFunc(skew, func() {
 		if skew > 0 {
 			p.err = signalled(box, trace.Struck)
 		}
-		p.err = cmp.Or(p.err, reread(), earlier.wait(context.Background()))
+		p.err = cmp.Or(p.err, earlier.wait(context.Background()), checkUsed(), checkWhole()) // in turn, so that quick steps share one check
 		close(p.over)
 	})
 }

@@ -51,6 +51,8 @@ type Config struct {
 	// KeepInputs is how long an input that no job uses stays for a later one, as far as attempts leave room in DiskBytes.
 	KeepInputs time.Duration
 	DiskBytes  int64
+	// MemoryBytes is what the machine lends to jobs.
+	MemoryBytes int64
 	// StartTime is how long a program may take to catch its signals; 0 is 30 s.
 	// On an overloaded machine even a small one has been seen to need several seconds.
 	StartTime time.Duration
@@ -93,6 +95,8 @@ func NewRunner(cfg Config) (*Runner, error) {
 	r.boxes = workdir.NewBoxes(cfg.Sandboxes, filepath.Join(cfg.Dir, "sent"), cfg.SoftwareBytes)
 	var err error
 	r.store, err = local.New(filepath.Join(cfg.Dir, "store"), cfg.SoftwareBytes, cfg.DiskBytes, cfg.KeepInputs)
+	r.store.Spare(cfg.MemoryBytes)
+	r.boxes.Spare = r.store.Spare
 	return r, err
 }
 

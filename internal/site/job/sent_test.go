@@ -19,9 +19,14 @@ import (
 func (m *machine) tree(files map[string]string) *api.Input {
 	var sources []filetree.Source
 	for name, text := range files {
-		e := &filetree.Entry{Name: []byte(strings.TrimSuffix(name, "/")), ModifiedNs: 1e18}
-		if strings.HasSuffix(name, "/") {
+		e := &filetree.Entry{Name: []byte(strings.TrimRight(name, "/*@")), ModifiedNs: 1e18}
+		switch name[len(name)-1] { // as ls -F has them
+		case '/':
 			e.Kind = filetree.Entry_KIND_FOLDER
+		case '*':
+			e.Kind = filetree.Entry_KIND_EXECUTABLE
+		case '@':
+			e.Kind, e.Target, text = filetree.Entry_KIND_LINK, []byte(text), ""
 		}
 		sources = append(sources, filetree.Source{Entry: e, Data: []byte(text)})
 	}

@@ -26,10 +26,11 @@ type setup struct {
 	notice Notice
 	source stream.Source
 
-	tenant sandbox.Tenant // what a sandbox must show
-	image  image.Launcher
-	bundle *local.Item // what was sent, if anything
-	held   local.Items // to release at the end
+	tenant   sandbox.Tenant // what a sandbox must show
+	image    image.Launcher
+	bundle   *local.Item // what was sent, if anything
+	software *local.Item // if it is a tree
+	held     local.Items // to release at the end
 }
 
 // findFolders notes what a sandbox must show of the machine's own folders.
@@ -97,6 +98,9 @@ func (s *setup) bringSoftware(ctx context.Context) (err error) {
 	software, err := s.bring(ctx, s.b.GetSoftware().GetTree(), local.Use{Name: "software", Limits: large})
 	if software == nil {
 		return err
+	}
+	if software.Tree != nil {
+		s.software = software
 	}
 	s.tenant.Software = map[string]string{s.b.GetSoftware().GetPath(): software.Path}
 	if at := s.b.GetSoftware().GetOtherPath(); at != "" {

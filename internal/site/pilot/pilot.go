@@ -222,7 +222,7 @@ func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, dir
 	return job.NewRunner(job.Config{
 		Dir: filepath.Join(p.folder.work(), "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart, FetchEarlier: p.fetchEarlier,
 		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
-		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(),
+		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(), MemoryBytes: p.machine.GetTotal().GetMemoryBytes(),
 		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs, GPUs: p.gpus,
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,6 +28,7 @@ type Sandbox struct {
 	// NotesSystem, if set before Run, has SiteLookups cover the machine's programs and libraries too.
 	NotesSystem bool
 	lookups     atomic.Pointer[lookups]
+	uses        atomic.Pointer[uses]
 
 	owner      *Host
 	dir        string
@@ -55,7 +57,8 @@ type Sandbox struct {
 	dirty      bool
 	expiry     *time.Timer
 
-	summed atomic.Bool // it has had an input whose reads are checked
+	summed   atomic.Bool // it has had an input whose reads are checked
+	sumFiles sync.Map    // of fs.FileInfo, by path
 }
 
 // Work is the directory, on the host, in which programs start.

@@ -44,7 +44,7 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 		return nil, watchRoom(d.Dir), nil
 	}
 	var mu sync.Mutex
-	var ledger, site *os.File
+	var ledger, site, used *os.File
 	stopWatch := func() {}
 	opts = &trace.Options{Shared: k.Root == "", Disk: d.Run.Disk, NoLoans: d.Run.NoLoans, Sums: d.Run.Sums, Tell: func(e trace.Event, details string) {
 		raise(e, details)
@@ -80,6 +80,15 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 		noted := siteLedger{d.Run.Site, site, map[string]string{}}
 		opts.Linked, opts.Ledger = noted.linked, io.MultiWriter(noted, cmp.Or(opts.Ledger, io.Discard))
 	}
+	if len(d.Run.Software) > 0 {
+		fd, err := unix.FcntlInt(uintptr(d.fds[len(d.fds)-1]), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			_, _ = ledger.Close(), site.Close()
+			return nil, nil, err
+		}
+		used = os.NewFile(uintptr(fd), "used")
+		opts.Software, opts.Used = d.Run.Software, used
+	}
 	if len(k.rebuilt) > 0 {
 		opts.Ledger = io.MultiWriter(k.rebuilt, cmp.Or(opts.Ledger, io.Discard))
 	}
@@ -87,6 +96,6 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 		mu.Lock()
 		defer mu.Unlock()
 		stopWatch()
-		_, _ = ledger.Close(), site.Close() // the program has read all that it will
+		_, _, _ = ledger.Close(), site.Close(), used.Close() // the program has read all that it will
 	}, nil
 }

@@ -53,6 +53,7 @@ type launch struct {
 	Terminal  bool     // as in Command
 	Ledger    string   // the file to keep it in, if one is wanted
 	Site      []string // see siteLedger; if there are any, a third pipe is for that
+	Software  []string // as in trace.Options; if there are any, the last file is for the list
 }
 
 // link carries length-prefixed messages and open files between a pilot and a supervisor. JSON would change paths that are not UTF-8.
@@ -135,7 +136,7 @@ func (l *link) send(message any, files ...*os.File) error {
 }
 
 func (l *link) receive(message any) (fds []int, err error) {
-	head, control := make([]byte, 4), make([]byte, unix.CmsgSpace(4*4))
+	head, control := make([]byte, 4), make([]byte, unix.CmsgSpace(8*4))
 	var n, controlLen int
 	err = retrying(l.raw.Read, func(fd int) (err error) {
 		n, controlLen, _, _, err = unix.Recvmsg(fd, head, control, unix.MSG_CMSG_CLOEXEC)

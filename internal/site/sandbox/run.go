@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -19,6 +20,8 @@ type Command struct {
 	Env []string
 	// Memory, if not zero, is the most that all its processes may hold, in bytes.
 	Memory int64
+	// Grows, if set, is called when they first hold half of that, and what it returns when they have ended.
+	Grows func() (ended func())
 	// Threads, if not zero, is the most that its processes may have in all.
 	Threads int
 	// Disk is what it may write, which the caller must see to.
@@ -43,6 +46,8 @@ type Command struct {
 
 // Result says how a program ended.
 type Result struct {
+	// Grown is set only in a supervisor's message that comes before the result: see Command.Grows.
+	Grown bool
 	// StartError is why the program could not be started, if it could not.
 	StartError string
 	// Shortage is set if that was the machine's fault. Run returns an error then.
@@ -100,20 +105,19 @@ func (c supervised) Run(ctx context.Context, cmd Command) (Result, error) {
 			err = errors.Join(err, cmd.Stdin.Chown(nobody, nobody))
 		}
 	}
+	var result Result
 	if err == nil {
 		run := &launch{
 			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
 			Barred: c.owner.guards.barred, Traced: traced, NoLoans: cmd.NoLoans, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
 		}
-		if c.summed.Load() {
-			run.Sums = c.Inside(c.sums())
-		}
-		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, given...)
+		uses, list := c.startUses(run, cmd.Contained)
+		defer func() { uses.end(err == nil && result.StartError == "") }()
+		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, slices.Concat(given, list)...)
 	}
 	closeAll(writing)
-	var result Result
 	if err == nil {
-		result, err = c.await(ctx, cmd.Steering)
+		result, err = c.await(ctx, cmd)
 	}
 	c.broken = c.broken || result.Breach != ""
 	if result.Stuck {
@@ -168,7 +172,7 @@ func (c *Sandbox) pipe() (r, w *os.File, err error) {
 }
 
 // await relays steering to the supervisor until it reports the program's end.
-func (c *Sandbox) await(ctx context.Context, steering <-chan Steer) (Result, error) {
+func (c *Sandbox) await(ctx context.Context, cmd Command) (Result, error) {
 	done := make(chan struct{})
 	var relay sync.WaitGroup
 	obeyed := true
@@ -176,7 +180,7 @@ func (c *Sandbox) await(ctx context.Context, steering <-chan Steer) (Result, err
 		// A failed send means that the supervisor is gone, which receive reports.
 		for {
 			select {
-			case s := <-steering:
+			case s := <-cmd.Steering:
 				_ = c.link.send(order{Signal: s.Signal, Until: instantOf(s.Until)})
 			case <-ctx.Done():
 				obeyed = c.kill(done)
@@ -188,6 +192,12 @@ func (c *Sandbox) await(ctx context.Context, steering <-chan Steer) (Result, err
 	})
 	var result Result
 	_, err := c.link.receive(&result)
+	if result.Grown {
+		if result = (Result{}); cmd.Grows != nil {
+			defer cmd.Grows()()
+		}
+		_, err = c.link.receive(&result)
+	}
 	close(done)
 	relay.Wait() // so that no signal meant for this program follows the next one's start
 	result.Stuck = result.Stuck || !obeyed

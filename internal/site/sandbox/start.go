@@ -19,14 +19,15 @@ import (
 // so it cannot use the pilot's terminal. done must be called when it has ended.
 func (k *supervisor) start(d delivery) (r *trace.Run, done func(), err error) {
 	pipes := 2 + min(len(d.Run.Site), 1)
-	if len(d.fds) < pipes { // the kernel drops those that it has no room for
+	lists := min(len(d.Run.Software), 1)
+	if len(d.fds) < pipes+lists { // the kernel drops those that it has no room for
 		return nil, nil, fmt.Errorf("receive the program's pipes: %w", syscall.EMFILE)
 	}
 	if len(d.Run.Args) == 0 {
 		return nil, nil, errors.New("the command is empty")
 	}
 	p := trace.Program{Args: d.Run.Args, Dir: d.Dir, Stdout: d.fds[0], Stderr: d.fds[1], Limits: map[int]unix.Rlimit{unix.RLIMIT_NOFILE: k.files}}
-	if len(d.fds) > pipes {
+	if len(d.fds) > pipes+lists {
 		p.Stdin, p.Terminal = d.fds[pipes], d.Run.Terminal
 	}
 	var searchPath string
@@ -49,6 +50,9 @@ func (k *supervisor) start(d delivery) (r *trace.Run, done func(), err error) {
 	opts, done, err := k.observe(d)
 	if err != nil {
 		return nil, nil, err
+	}
+	if lists > 0 {
+		opts.Searched = searched(p.Args[0], searchPath, d.Dir, p.Path)
 	}
 	if r, err = trace.Start(p, opts); err != nil {
 		done()
@@ -122,6 +126,14 @@ func lastWins(env []string) (kept []string, path string) {
 	return kept, path
 }
 
+// inFolder returns the full path of a name in a folder of PATH.
+func inFolder(work, dir, name string) string {
+	if !filepath.IsAbs(dir) {
+		dir = work + "/" + cmp.Or(dir, ".")
+	}
+	return dir + "/" + name
+}
+
 func findProgram(name, searchPath, work string) (string, error) {
 	inWork := func(path string) string {
 		if filepath.IsAbs(path) {
@@ -136,7 +148,7 @@ func findProgram(name, searchPath, work string) (string, error) {
 		return name, nil
 	}
 	for _, dir := range filepath.SplitList(searchPath) {
-		path := inWork(cmp.Or(dir, ".")) + "/" + name
+		path := inFolder(work, dir, name)
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
 			return path, nil
 		}

@@ -232,7 +232,7 @@ func (k *supervisor) supervise(r *trace.Run, run order, result *Result) {
 	defer hold.timer.Stop()
 	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
-	for {
+	for grown := false; ; {
 		select {
 		case <-r.Ended:
 			return
@@ -254,6 +254,9 @@ func (k *supervisor) supervise(r *trace.Run, run order, result *Result) {
 			used := k.inspect(run.Run, result)
 			if result.OutOfMemory || result.Breach != "" {
 				return
+			}
+			if !grown && limit > 0 && used > limit/2 {
+				grown, _ = true, k.link.send(Result{Grown: true}) // it fails only if the pilot is gone
 			}
 			look.Reset(nextWatch(limit, used))
 		}

@@ -31,15 +31,16 @@ type scope struct {
 	objects bool // those that make System V objects
 	closes  bool // a network's file system may tell of a failed write only then
 	maps    bool // those that ask for memory
+	inputs  bool // those that get a file's bytes without reading it
 }
 
 func (s scope) covers(o scope) bool {
-	return (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps)
+	return (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps) && (s.inputs || !o.inputs)
 }
 
 //nolint:gochecknoglobals // they are built once
 var calls = sync.OnceValue(func() []call {
-	return slices.Concat(fileCalls(), timeoutCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
+	return slices.Concat(fileCalls(), usedCalls(), verifyCalls(), timeoutCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
 })
 
 // filter stops at the scope's calls, and tells the tracer the index of each.

@@ -33,8 +33,8 @@ func fileCalls() []call {
 		return unix.SYS_GETRANDOM, [6]uint64{address, size, first[2]}
 	}}
 	return []call{
-		{names: strings.Fields("read"), awaits: readable, enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or(verified(0, atPosition, (*tracer).read))},
-		{names: strings.Fields("readv"), awaits: readable, enter: (*tracer).mayBeFile, leave: verified(0, atPosition, uses(0))},
+		verified(0, atPosition, call{names: strings.Fields("read"), awaits: readable, enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or((*tracer).read)}),
+		verified(0, atPosition, call{names: strings.Fields("readv"), awaits: readable, enter: (*tracer).mayBeFile, leave: uses(0)}),
 		{names: strings.Fields("recvfrom"), awaits: readable, when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, socketsCause(3)))},
 		{names: strings.Fields("recvmsg"), awaits: readable, when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, socketsCause(2)))},
 		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: random.or(leftUnread(firstBuffer, bySignal))},
@@ -44,10 +44,10 @@ func fileCalls() []call {
 		finished("sendto", sends(oneBuffer, 3), seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
 		{names: strings.Fields("sendto"), when: []seccomp.Test{seccomp.Is(5, restMark)}},
 		finished("sendmsg", sends(messageBuffers, 2), seccomp.Not(seccomp.Has(2, unix.MSG_DONTWAIT))),
-		{names: strings.Fields("pread64 preadv preadv2"), leave: verified(0, atOffset, uses(0))},
+		verified(0, atOffset, call{names: strings.Fields("pread64 preadv preadv2"), leave: uses(0)}),
 		{names: strings.Fields("fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
-		{names: strings.Fields("sendfile sendfile64"), enter: mutesForSocket(0), leave: verified(1, atPointer(2), uses(0, 1))},
-		{names: strings.Fields("copy_file_range splice"), enter: mutesForSocket(2), leave: verified(0, atPointer(1), uses(2, 0))},
+		verified(1, atPointer(2), call{names: strings.Fields("sendfile sendfile64"), enter: mutesForSocket(0), leave: uses(0, 1)}),
+		verified(0, atPointer(1), call{names: strings.Fields("copy_file_range splice"), enter: mutesForSocket(2), leave: uses(2, 0)}),
 		{names: strings.Fields("fallocate"), enter: (*tracer).withinDisk, leave: uses(0)},
 		{names: strings.Fields("close"), scope: scope{closes: true}, leave: uses(0)},
 		{names: strings.Fields("getdents getdents64"), leave: (*tracer).listed},
@@ -114,7 +114,9 @@ func (th *thread) path(p place) (path string, known bool) {
 }
 
 // mayBeFile spares a pipeline the second stop of each call.
-func (t *tracer) mayBeFile(th *thread) bool { return th.standardPipe() == "" }
+func (t *tracer) mayBeFile(th *thread) bool {
+	return th.reading != reading{} || th.standardPipe() == ""
+}
 
 func (t *tracer) withinDisk(th *thread) bool {
 	length := th.args[3]
@@ -179,15 +181,26 @@ func opens(p place, flags func(*thread) int) func(*tracer, *thread, int64) {
 		if t.ledger != nil && flags(th)&(unix.O_WRONLY|unix.O_RDWR|unix.O_CREAT) != 0 && flags(th)&unix.O_TMPFILE != unix.O_TMPFILE {
 			kind = written
 		}
-		t.named(th, kind, p, result)
+		if t.named(th, kind, p, result); result >= 0 && t.lists() {
+			t.listOpen(th, int(result))
+		}
+		if result >= 0 && flags(th)&unix.O_DIRECT != 0 {
+			t.keepCached(th, int(result))
+		}
 	}
 }
 
 // executes notes the name while the memory that holds it is still there.
 func executes(p place) func(*tracer, *thread) bool {
 	return func(t *tracer, th *thread) bool {
-		if t.endsOtherThreads(th); t.ledger != nil {
-			th.name, _ = th.path(p)
+		if t.endsOtherThreads(th); t.ledger == nil && !t.lists() {
+			return true
+		}
+		var known bool
+		if th.name, known = th.path(p); !known {
+			t.unlisted(closedMemory)
+		} else if t.lists() { // with no name it runs an open file
+			t.listProgram(th.id, cmp.Or(th.name, "/proc/self/fd/"+strconv.Itoa(th.int(0))))
 		}
 		return true
 	}
@@ -217,22 +230,28 @@ func moves(from, to place) func(*tracer, *thread, int64) {
 	}
 }
 
+const closedMemory = "a process has closed its memory to tracers"
+
 // named follows a call that was given a name. kind is its record if it has succeeded.
 func (t *tracer) named(th *thread, kind kind, p place, result int64) {
 	if result == -int64(unix.EMFILE) {
 		t.noFile(th)
 	}
-	if t.ledger == nil && !mayBeFault(result) {
+	if t.ledger == nil && !t.lists() && !mayBeFault(result) {
 		return
 	}
 	path, known := th.path(p)
+	if known && t.lists() {
+		t.follow(th.id, path, result == -int64(unix.EACCES))
+	}
 	if mayBeFault(result) && !isDevice(path) && (syscall.Errno(-result) != unix.EROFS || t.turnedReadOnly()) {
 		t.failed(path, result, true) // to find its disk would take another lookup
 	}
 	switch errno := syscall.Errno(-result); {
 	case errno == unix.EFAULT || errno == unix.EBADF || errno == unix.ENAMETOOLONG || isRestart(result):
 	case !known && errno != unix.ENOTDIR:
-		t.record(incomplete, "a process has closed its memory to tracers")
+		t.record(incomplete, closedMemory)
+		t.unlisted(closedMemory)
 	case !known:
 	case errno == unix.ENOENT || errno == unix.ENOTDIR:
 		t.record(missing, path)

@@ -88,14 +88,16 @@ func (t *tracer) wroteShort(th *thread) {
 
 // Programs try how much memory or how many files they can have, and make do with less. So such a refusal counts only if its process fails.
 
-func limitCalls() []call {
-	on := func(errno syscall.Errno, do func(*tracer, *thread)) func(*tracer, *thread, int64) {
-		return func(t *tracer, th *thread, result int64) {
-			if result == -int64(errno) {
-				do(t, th)
-			}
+// on returns what follows a call, of whose results only one error matters.
+func on(errno syscall.Errno, do func(*tracer, *thread)) func(*tracer, *thread, int64) {
+	return func(t *tracer, th *thread, result int64) {
+		if result == -int64(errno) {
+			do(t, th)
 		}
 	}
+}
+
+func limitCalls() []call {
 	noProcess := on(unix.EAGAIN, func(t *tracer, th *thread) {
 		t.processOf(th.id).cramped = "processes (ulimit -u, or its control group's)"
 	})

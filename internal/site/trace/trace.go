@@ -52,6 +52,11 @@ type Options struct {
 	NoLoans bool
 	// Sums, if set, is a folder with the sums of the files whose reads are to be checked.
 	Sums string
+	// Software has the folders of which each entry that the program uses is to be written to Used, once for each Use.
+	Software []string
+	Used     io.Writer
+	// Searched has names that the caller has looked up for the program.
+	Searched []string
 	// SendInterrupted, if set, hears of each thread of an i386 program whose send a signal has interrupted, before it goes on.
 	SendInterrupted func(thread int)
 	// Connecting, if set, says that each connect is made by another on the program's behalf. It reports whether a thread's has come to wait
@@ -85,6 +90,10 @@ const (
 	Cramped
 	// Dated says that the program has given a file a date of its choice.
 	Dated
+	// Unlisted says that the program may have used software that is not on the list.
+	Unlisted
+	// Unchecked says that it may have got bytes of an input that were not held to their sums.
+	Unchecked
 	// Events is how many kinds there are that may speak against a run.
 	Events
 )
@@ -195,6 +204,7 @@ func (r *Run) Wait() {
 	r.serveUntil(func() bool { return false })
 	if r.tracer != nil {
 		r.tracer.objects.remove()
+		r.tracer.closeInput()
 	}
 }
 
@@ -331,6 +341,9 @@ type tracer struct {
 	doomed  atomic.Bool
 	ledger  *ledger
 	objects objects
+	places  map[string]*placeState // in the software
+	input   *input
+	pages   []byte // of that, as they are checked
 
 	timesSockets bool // a process has given one a timeout
 
@@ -353,6 +366,7 @@ type thread struct {
 	awaits  readiness
 	unmuted *set // its own mask of signals, while it has the tracer's
 
+	reading   reading
 	remainder *remainder // of its last call
 	finishing *finishing
 	feed      feed
@@ -361,7 +375,11 @@ type thread struct {
 
 func newTracer(opts Options, p Program) *tracer {
 	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
-	t.scope = scope{objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA)}
+	t.scope = scope{objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != ""}
+	t.places = map[string]*placeState{}
+	for _, name := range opts.Searched {
+		t.follow(t.self, name, true)
+	}
 	if opts.Ledger != nil {
 		t.ledger = &ledger{w: opts.Ledger, written: map[string]bool{}}
 	}
@@ -488,6 +506,10 @@ func (t *tracer) replaced(th *thread) {
 		args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", th.id))
 		first, _, _ := strings.Cut(string(args), "\x00")
 		t.record(found, first)
+	}
+	if t.lists() { // the machine may have an interpreter for any kind of file
+		program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", th.id))
+		t.listRead(program)
 	}
 	th.call, th.finishing, t.started = nil, nil, true
 }

@@ -4,108 +4,274 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
-	"io"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
 )
 
 // A device may give wrong bytes once, and the right ones to whoever checks later. So what a program has read of an input is checked
 // before the program goes on, while the kernel still has those pages. The program's own buffer will not do: its threads may share that.
+//
+// The invariant: unless Unchecked has been told, every byte that a program has got of a file with sums has been held to them.
+// The caller then need not read the file again. A map, a clone, or a read from a place that is in doubt is Unchecked.
 
 // block is how many bytes have one sum.
 const block = 16 << 10
 
-// SumBlocks returns the contents of a file for Options.Sums.
-func SumBlocks(r io.Reader) (sums []byte, _ error) {
-	for buffer := make([]byte, block); ; {
-		n, err := io.ReadFull(r, buffer)
-		if errors.Is(err, io.EOF) {
-			return sums, nil
-		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, err
-		}
-		sums = binary.LittleEndian.AppendUint32(sums, crc32.ChecksumIEEE(buffer[:n]))
+// BlockSums are the contents of a file for Options.Sums.
+type BlockSums []byte
+
+// NewBlockSums has room for those of a file of the size.
+func NewBlockSums(size int64) BlockSums { return make(BlockSums, (size+block-1)/block*crc32.Size) }
+
+// WriteAt takes some of the file's bytes. Those of one block must come in order, and once.
+func (s BlockSums) WriteAt(p []byte, offset int64) (int, error) {
+	for left := p; len(left) > 0; {
+		n, sum := min(int64(len(left)), block-offset%block), s[offset/block*crc32.Size:]
+		binary.LittleEndian.PutUint32(sum, crc32.Update(binary.LittleEndian.Uint32(sum), crc32.IEEETable, left[:n]))
+		left, offset = left[n:], offset+n
 	}
+	return len(p), nil
 }
 
-// SumsName returns its name, which is the same by whichever path the summed file is reached.
-func SumsName(path string) (string, error) {
+// An identity is the same by whichever path a file is reached.
+type identity struct {
+	inode, size uint64
+	modified    unix.StatxTimestamp
+}
+
+// identify returns zero for what is no regular file. It asks no file system: see thread.file.
+func identify(folder int, path string) (identity, error) {
 	var s unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &s); err != nil {
+	if err := unix.Statx(folder, path, unix.AT_STATX_DONT_SYNC|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &s); err != nil || s.Mode&unix.S_IFMT != unix.S_IFREG {
+		return identity{}, err
+	}
+	return identity{s.Ino, s.Size, s.Mtime}, nil
+}
+
+func (id identity) String() string {
+	return strconv.FormatUint(id.inode, 10) + "-" + strconv.FormatUint(id.size, 10) + "-" + strconv.FormatInt(id.modified.Sec, 10) + "." + strconv.Itoa(int(id.modified.Nsec))
+}
+
+// SumsName returns the name of a file's sums.
+func SumsName(path string) (string, error) {
+	id, err := identify(unix.AT_FDCWD, path)
+	if err != nil {
 		return "", &os.PathError{Op: "statx", Path: path, Err: err}
 	}
-	return fmt.Sprintf("%d-%d-%d.%d", s.Ino, s.Size, s.Mtime.Sec, s.Mtime.Nsec), nil
+	return id.String(), nil
 }
 
-// An origin returns the offset from which a call has just read count bytes of a file, or a negative one if that is unknown.
-type origin func(th *thread, fd int, count int64) int64
-
-func atPosition(th *thread, fd int, count int64) int64 {
-	end, _ := strconv.ParseInt(fieldOf(th.id, "fdinfo/"+strconv.Itoa(fd), "pos"), 10, 64)
-	return end - count
+func verifyCalls() []call {
+	direct := []seccomp.Test{seccomp.Is(1, unix.F_SETFL), seccomp.Has(2, unix.O_DIRECT)}
+	return []call{
+		{names: strings.Fields("fcntl fcntl64"), when: direct, leave: func(t *tracer, th *thread, _ int64) { t.keepCached(th, th.int(0)) }},
+		{names: strings.Fields("ioctl"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Is(1, unix.FICLONE)}, enter: func(t *tracer, th *thread) bool {
+			t.unchecked(th, th.int(2), "a clone")
+			return false
+		}},
+		{names: strings.Fields("ioctl"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Is(1, unix.FICLONERANGE)}, enter: func(t *tracer, th *thread) bool {
+			t.unchecked(th, int(peek[int32](th, th.args[2])), "a clone")
+			return false
+		}},
+		// These come before the rule for a site's limit on memory, and so do its work too. An i386 program's mmap has its arguments in memory.
+		{names: strings.Fields("mmap mmap2"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Not(seccomp.Has(3, unix.MAP_ANONYMOUS))}, enter: func(t *tracer, th *thread) bool {
+			t.unchecked(th, th.int(4), "a map")
+			return t.scope.maps
+		}, leave: on(unix.ENOMEM, (*tracer).noMemory)},
+	}
 }
 
-func atOffset(th *thread, fd int, count int64) int64 {
+// unchecked is for a call by which a program can get an open file's bytes unseen.
+func (t *tracer) unchecked(th *thread, fd int, what string) {
+	if th.narrow || t.inputAt(th, fd) != nil {
+		t.tell(Unchecked, "%s", what)
+	}
+}
+
+// keepCached takes O_DIRECT from an open file of the inputs or the software. Its reads give the same bytes, and now from pages that can be checked.
+func (t *tracer) keepCached(th *thread, fd int) {
+	if t.inputAt(th, fd) == nil && !t.inSoftware(th.file(fd)) {
+		return
+	}
+	file, err := th.borrow(fd)
+	if err == nil {
+		defer unix.Close(file)
+		flags, _ := unix.FcntlInt(uintptr(file), unix.F_GETFL, 0) // cannot fail
+		_, err = unix.FcntlInt(uintptr(file), unix.F_SETFL, flags&^unix.O_DIRECT)
+	}
+	if err != nil {
+		t.tell(Unchecked, "O_DIRECT: %v", err)
+	}
+}
+
+// An input is the file with sums that was used last. It is open only until another file is, or the pilot could not free its room.
+type input struct {
+	identity
+	file, sums int
+	summed     int64 // the bytes that have sums, in whole blocks
+
+	// info is the file in /proc that describes the reader's.
+	info, thread, fd int
+}
+
+func (t *tracer) closeInput() {
+	if in := t.input; in != nil {
+		_, _, _, t.input = unix.Close(in.file), unix.Close(in.sums), unix.Close(in.info), nil
+	}
+}
+
+// inputAt returns what a thread has open, if that has sums.
+func (t *tracer) inputAt(th *thread, fd int) *input {
+	if t.Sums == "" {
+		return nil
+	}
+	link := "/proc/" + strconv.Itoa(th.id) + "/fd/" + strconv.Itoa(fd)
+	id, err := identify(unix.AT_FDCWD, link)
+	if err == nil && t.input != nil && t.input.identity == id {
+		return t.input
+	}
+	if t.closeInput(); err == nil && id != (identity{}) {
+		err = t.openInput(id, link)
+	}
+	if err != nil && !errors.Is(err, unix.ENOENT) { // which is for a closed file, or one with no sums
+		t.tell(Unchecked, "%v", err)
+	}
+	return t.input
+}
+
+var errSwapped = errors.New("a thread has closed a file that another was using")
+
+func (t *tracer) openInput(id identity, link string) error {
+	sums, err := unix.Open(t.Sums+"/"+id.String(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	size, _ := unix.Seek(sums, 0, unix.SEEK_END) // cannot fail
+	file, _ := unix.Open(link, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	t.input = &input{identity: id, file: file, sums: sums, summed: size / crc32.Size * block, info: -1}
+	if opened, _ := identify(file, ""); opened != id {
+		t.closeInput()
+		return errSwapped
+	}
+	return nil
+}
+
+// position returns that of a thread's open file, or a negative one.
+func (in *input) position(th *thread, fd int) int64 {
+	if in.thread != th.id || in.fd != fd {
+		_ = unix.Close(in.info)
+		in.info, _ = unix.Open("/proc/"+strconv.Itoa(th.id)+"/fdinfo/"+strconv.Itoa(fd), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		in.thread, in.fd = th.id, fd
+	}
+	var text [32]byte
+	_, _ = unix.Pread(in.info, text[:], 0)
+	line, _, _ := bytes.Cut(text[:], []byte("\n"))
+	if at, err := strconv.ParseInt(string(bytes.TrimPrefix(line, []byte("pos:\t"))), 10, 64); err == nil {
+		return at
+	}
+	return -1
+}
+
+// An origin returns the offset from which a call would read now, and whether the call advances that.
+type origin func(in *input, th *thread, fd int) (offset int64, advances bool)
+
+func atPosition(in *input, th *thread, fd int) (int64, bool) { return in.position(th, fd), true }
+
+func atOffset(in *input, th *thread, fd int) (int64, bool) {
 	if offset := int64(th.args[3]); offset >= 0 {
-		return offset
+		return offset, false
 	}
-	return atPosition(th, fd, count)
+	return atPosition(in, th, fd)
 }
 
-// atPointer is for a call whose given argument may be the address of an offset, which it advances.
+// atPointer is for a call whose given argument may be the address of an offset.
 func atPointer(arg int) origin {
-	return func(th *thread, fd int, count int64) int64 {
+	return func(in *input, th *thread, fd int) (int64, bool) {
 		if th.args[arg] == 0 {
-			return atPosition(th, fd, count)
+			return atPosition(in, th, fd)
 		}
-		return peek[int64](th, th.args[arg]) - count
+		return peek[int64](th, th.args[arg]), true
 	}
 }
 
-// verified wraps what follows a call that reads the file in the given argument.
-func verified(arg int, from origin, then func(*tracer, *thread, int64)) func(*tracer, *thread, int64) {
-	return func(t *tracer, th *thread, result int64) {
-		if t.Sums != "" && result > 0 && !t.intact(th, th.int(arg), from, result) {
-			t.tell(FileFailed, "%s has changed on this machine's disk", th.file(th.int(arg)))
+// A reading is a call's read of an input. It is zero for any other file.
+type reading struct {
+	of   identity
+	from int64
+}
+
+// verified adds the check to a call that reads the file in the given argument.
+func verified(arg int, from origin, c call) call {
+	enter, leave := c.enter, c.leave
+	c.enter = func(t *tracer, th *thread) bool {
+		th.reading = reading{}
+		in := t.inputAt(th, th.int(arg))
+		if in == nil {
+			return enter == nil || enter(t, th)
 		}
-		then(t, th, result)
+		th.reading.of = in.identity
+		if th.reading.from, _ = from(in, th, th.int(arg)); th.narrow { // whose offsets take two arguments, in an order of each call's own
+			t.tell(Unchecked, "a read by a 32-bit program")
+		}
+		return enter == nil || enter(t, th)
+	}
+	c.leave = func(t *tracer, th *thread, result int64) {
+		if th.reading != (reading{}) && result > 0 {
+			t.verify(th, th.int(arg), from, result)
+		}
+		leave(t, th, result)
+	}
+	return c
+}
+
+func (t *tracer) verify(th *thread, fd int, from origin, count int64) {
+	in, offset := t.input, th.reading.from
+	if in == nil || in.identity != th.reading.of { // another thread has used another
+		in = t.inputAt(th, fd)
+	}
+	if in == nil || in.identity != th.reading.of {
+		t.tell(Unchecked, "%v", errSwapped)
+		return
+	}
+	if now, advances := from(in, th, fd); offset < 0 || advances && now != offset+count {
+		t.tell(Unchecked, "threads have moved one position in a file together")
+	}
+	if offset+count > in.summed+strayBytes { // the file ends in a hole
+		t.tell(Strayed, "%s %d", in.identity, offset+count)
+	}
+	if t.pages == nil {
+		t.pages = make([]byte, 8*block) // which fit a core's own cache
+	}
+	if offset >= 0 && !in.intact(offset/block*block, min((offset+count+block-1)/block*block, in.summed), t.pages) {
+		t.tell(FileFailed, "%s has changed on this machine's disk", th.file(fd))
 	}
 }
 
-// intact also reports true for a file that has no sums, or that the thread has closed or hidden.
-func (t *tracer) intact(th *thread, fd int, from origin, count int64) bool {
-	link := fmt.Sprintf("/proc/%d/fd/%d", th.id, fd)
-	name, err := SumsName(link)
-	if err != nil {
-		return true
+// intact reports whether some blocks have their sums.
+func (in *input) intact(at, end int64, buffer []byte) bool {
+	var sums [1024 * crc32.Size]byte
+	for want := sums[:0]; at < min(end, int64(in.size)); {
+		if len(want) == 0 {
+			n, _ := unix.Pread(in.sums, sums[:min(int64(len(sums)), (end-at)/block*crc32.Size)], at/block*crc32.Size)
+			want = sums[:max(n, 0)]
+		}
+		n, _ := unix.Pread(in.file, buffer[:min(len(buffer), len(want)/crc32.Size*block)], at)
+		if n <= 0 {
+			return false
+		}
+		for got := range slices.Chunk(buffer[:n], block) {
+			if crc32.ChecksumIEEE(got) != binary.LittleEndian.Uint32(want) {
+				return false
+			}
+			at, want = at+block, want[crc32.Size:]
+		}
 	}
-	sums, err := os.Open(t.Sums + "/" + name)
-	if err != nil {
-		return true
-	}
-	defer sums.Close()
-	file, err := os.OpenFile(link, os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return true
-	}
-	defer file.Close()
-	offset := from(th, fd, count)
-	if offset < 0 {
-		return true
-	}
-	first, blocks := offset/block, (offset%block+count+block-1)/block
-	want := make([]byte, blocks*crc32.Size)
-	if _, err := sums.ReadAt(want, first*crc32.Size); errors.Is(err, io.EOF) { // another thread has moved the position, or the file ends in a hole
-		t.noteStray(name, sums, offset+count)
-		return true
-	}
-	if got, _ := SumBlocks(io.NewSectionReader(file, first*block, blocks*block)); bytes.Equal(got, want) {
-		return true
-	}
-	opened, _ := SumsName("/proc/self/fd/" + strconv.Itoa(int(file.Fd()))) // another thread may have put another file at that number
-	return opened != name
+	return true
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/job/local"
@@ -102,11 +101,10 @@ func (in *staged) Check() error {
 			}
 		}
 	}
-	files, now := in.shown(), time.Now()
-	if err := files.Check(0); err != nil || in.again { // see Unread
-		return err
+	if in.again { // see Unread
+		return nil
 	}
-	return files.ReadSince(now)
+	return in.unchecked().Check()
 }
 
 // given returns what the program gets for an input.
@@ -117,10 +115,11 @@ func (in *staged) given(i int) *fetched {
 	return &in.copies[i]
 }
 
-// shown returns the files that are in the sandbox.
-func (in *staged) shown() (files local.Items) {
+// unchecked returns the files in the sandbox of which the program may have had bytes that the tracer has not checked.
+// One that could write to them could also make one an output, with no read.
+func (in *staged) unchecked() (files local.Items) {
 	for i := in.needed; i < in.ordered; i++ {
-		if s := in.given(i); s.stamp.Path != "" {
+		if s := in.given(i); s.stamp.Path != "" && (in.Private || !in.box.ReadsChecked(s.stamp.Path)) {
 			files = append(files, s.file)
 		}
 	}
@@ -131,7 +130,7 @@ func (in *staged) Unread() local.Items {
 	if !in.again {
 		return nil
 	}
-	return in.shown()
+	return in.unchecked()
 }
 
 func (in *staged) Await(ctx context.Context, box *sandbox.Sandbox, step int) error {
@@ -261,6 +260,9 @@ func (in *staged) Close(func(func())) {
 	close(in.orders)
 	in.fetching.Wait()
 	for i := in.needed; i < in.ordered; i++ {
+		if s := &in.copies[i]; s.stamp.Path != "" && in.box.ReadFailed() { // so that the next job does not meet the same
+			s.file.Spoil()
+		}
 		in.copies[i].release()
 	}
 	for _, s := range in.views {

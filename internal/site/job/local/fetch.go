@@ -38,23 +38,14 @@ func (s *Store) wishInput(file *api.File, owner any, fill filler) wish {
 			var arrived atomic.Int64
 			s.backlog.Add(it.Size)
 			defer func() { s.backlog.Add(arrived.Load() - it.Size) }()
-			err := it.fetchFile(ctx, it.top, func(ctx context.Context, w io.Writer, offset, length int64) error {
-				return fill(ctx, WriterFunc(func(p []byte) (int, error) {
+			it.Blocks = trace.NewBlockSums(it.Size)
+			return it.fetchFile(ctx, it.top, func(ctx context.Context, w io.Writer, offset, length int64) error {
+				return fill(ctx, io.MultiWriter(io.NewOffsetWriter(it.Blocks, offset), WriterFunc(func(p []byte) (int, error) {
 					arrived.Add(int64(len(p)))
 					s.backlog.Add(-int64(len(p)))
 					return w.Write(p)
-				}), offset, length)
+				})), offset, length)
 			})
-			if err != nil {
-				return err
-			}
-			r, err := it.Stamp.Open()
-			if err != nil {
-				return err
-			}
-			defer r.Close()
-			it.Blocks, err = trace.SumBlocks(r)
-			return err
 		},
 	}
 }
@@ -74,7 +65,7 @@ func (it *Item) fetchFile(ctx context.Context, path string, fill filler) (err er
 	})
 	slices.SortFunc(sums, func(a, b filetree.Sum) int { return cmp.Compare(a.Offset, b.Offset) })
 	it.Stamp.Sums = sums
-	it.guard = &guard{files: []guarded{{path: path, mode: Mode(false), size: it.Size, sums: sums}}}
+	it.guard = it.home.guardFile(path, it.Size, sums)
 	return err
 }
 
@@ -110,7 +101,7 @@ func (s *Store) Bring(ctx context.Context, in *api.Input, source stream.Source, 
 		shares: func(err error) bool { return u.Yields && errors.Is(err, fault.ErrNoSoftware) },
 		fetch:  func(ctx context.Context, it *Item) error { return it.fetchSoftware(ctx, in, source, u) },
 		look: func(it *Item) error {
-			if it.Tree != nil && it.copied {
+			if it.Tree != nil && (it.copied || u.Transform == nil) { // a run uses little of software, and checks that
 				return nil
 			}
 			return it.guard.glance()
@@ -138,7 +129,7 @@ func (it *Item) fetchSoftware(ctx context.Context, in *api.Input, source stream.
 		err = u.Transform(ctx, it, it.top)
 	}
 	if err == nil && it.Path != it.Stamp.Path { // or it is still the one file that was fetched
-		it.guard, err = guardTree(it.Path, it.Tree)
+		it.guard, err = it.home.guardTree(it.Path, it.Tree)
 	}
 	return err
 }

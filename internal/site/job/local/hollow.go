@@ -16,17 +16,12 @@ import (
 // Only the former take room and have sums, so the pilot's checks never read the hole.
 func (s *Store) Hollow(ctx context.Context, filled, size int64, fill func(io.Writer) error) (*Item, error) {
 	it, _, err := s.get(ctx, wish{key: key{owner: new(int)}, shelf: &s.inputs, size: filled, fetch: func(_ context.Context, it *Item) (err error) {
-		if it.Stamp, err = Download(it.top, fill); err != nil {
+		it.Blocks = trace.NewBlockSums(filled)
+		if it.Stamp, err = Download(it.top, func(w io.Writer) error { return fill(io.MultiWriter(w, io.NewOffsetWriter(it.Blocks, 0))) }); err != nil {
 			return err
 		}
-		r, err := it.Stamp.Open()
-		if err != nil {
-			return err
-		}
-		defer r.Close()
-		it.Blocks, err = trace.SumBlocks(r)
 		it.Path, it.Stamp.Size = it.top, size
-		it.guard = &guard{files: []guarded{{path: it.Path, mode: Mode(false), size: size, sums: it.Stamp.Sums}}}
+		it.guard = s.guardFile(it.Path, size, it.Stamp.Sums)
 		return errors.Join(err, os.Truncate(it.Path, size), os.Chtimes(it.Path, it.Stamp.Modified, it.Stamp.Modified))
 	}})
 	return it, err

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"example.org/tess/api"
 )
@@ -25,33 +24,6 @@ func TestDamageDuringADownloadIsSeen(t *testing.T) {
 	})
 	if !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
-	}
-}
-
-// rottenTree is a guard of a file whose bytes have changed, and nothing else.
-func rottenTree(t *testing.T) *guard {
-	dir := t.TempDir()
-	name := filepath.Join(dir, "file")
-	must(t, cmp.Or(os.WriteFile(name, []byte("bytes"), 0o644), os.Symlink("file", dir+"/link")))
-	g, err := guardTree(dir, nil)
-	must(t, cmp.Or(err, os.Link(name, t.TempDir()+"/shared"), g.check(0), rot(name)))
-	info, err := os.Stat(name)
-	must(t, err)
-	g.files[1].changed = ctime(info)
-	return g
-}
-
-func TestAGuardFindsWhatOnlyTheBytesShow(t *testing.T) {
-	for name, c := range map[string]struct{ lastRead, readTook, work time.Duration }{
-		"its turn has come": {lastRead: time.Hour, readTook: time.Minute},
-		"the run was long":  {readTook: time.Minute, work: time.Hour},
-		"the files are few": {readTook: quickRead},
-	} {
-		g := rottenTree(t)
-		g.read, g.readTook = time.Now().Add(-c.lastRead-time.Nanosecond), c.readTook
-		if err := g.check(c.work); !errors.Is(err, ErrDamaged) {
-			t.Errorf("%s: got %v", name, err)
-		}
 	}
 }
 

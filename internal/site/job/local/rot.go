@@ -4,36 +4,39 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"time"
 )
 
 // These let the tests of the store's users play a failing or slow device, which no call to the file system can.
 
-// HideRot has rot change each file of a size, and then takes its dates for those of the verified bytes, which it takes to be slow to read.
+// HideRot has rot change each file of a size as a device would: its pages have left memory, and its dates are those of the verified bytes.
 func (s *Store) HideRot(size int64, rot func(path string) error) {
-	for _, it := range s.held() {
-		g := it.guard
-		g.mu.Lock()
-		g.read, g.readTook = time.Now(), time.Minute
-		for i := range g.files {
-			if f := &g.files[i]; f.mode.IsRegular() && f.size == size && rot(f.path) == nil {
-				info, _ := os.Stat(f.path)
-				f.changed = ctime(info)
-			}
+	s.eachHeld(func(f *guarded) {
+		if f.mode.IsRegular() && f.size == size && rot(f.path) == nil {
+			info, _ := os.Stat(f.path)
+			f.changed.Store(ctime(info))
+			f.witness.Swap(nil).drop()
 		}
-		g.mu.Unlock()
-	}
+	})
 }
 
 // StallReads keeps the items that are held from being read again, until resume is called.
 func (s *Store) StallReads() (resume func()) {
-	held := s.held()
-	for _, it := range held {
-		it.guard.reading.Lock()
-	}
+	var stalled []*guarded
+	s.eachHeld(func(f *guarded) {
+		f.reading.Lock()
+		stalled = append(stalled, f)
+	})
 	return func() {
-		for _, it := range held {
-			it.guard.reading.Unlock()
+		for _, f := range stalled {
+			f.reading.Unlock()
+		}
+	}
+}
+
+func (s *Store) eachHeld(do func(*guarded)) {
+	for _, it := range s.held() {
+		for _, f := range it.guard.files {
+			do(f)
 		}
 	}
 }

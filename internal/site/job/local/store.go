@@ -1,7 +1,7 @@
 // Package local keeps verified files on this machine's disk, and tells whether they have changed there since.
 //
 // Whatever rests on the disk has Sums from when it was known to be right. A Stamp checks them whenever the pilot reads its file.
-// An Item of the Store stays from job to job, and programs read it, so its bytes are read again after them.
+// An Item of the Store stays from job to job, and programs read it, so what they have used of it is checked after them.
 package local
 
 import (
@@ -17,13 +17,15 @@ import (
 
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 )
 
 // A Store holds one verified copy of each input, bundle of sent files, image and software for all the attempts on a machine.
 // It is safe for concurrent use.
 type Store struct {
-	dir     string
-	backlog atomic.Int64
+	dir       string
+	backlog   atomic.Int64
+	witnesses witnesses
 
 	mu               sync.Mutex
 	items            map[key]*Item // those that a new holder may have
@@ -51,9 +53,9 @@ type shelf struct {
 type Item struct {
 	Path   string
 	Size   int64
-	Tree   *filetree.Tree // nil for what came as one file
-	Stamp  Stamp          // of a file as fetched
-	Blocks []byte         // an input's trace.SumBlocks
+	Tree   *filetree.Tree  // nil for what came as one file
+	Stamp  Stamp           // of a file as fetched
+	Blocks trace.BlockSums // of an input
 
 	home   *Store
 	shelf  *shelf
@@ -74,10 +76,13 @@ type Item struct {
 // New keeps items in dir. Of those that no job uses, software stays up to softwareBytes,
 // and an input for keepInputs, in the part of diskBytes that no attempt has been promised.
 func New(dir string, softwareBytes, diskBytes int64, keepInputs time.Duration) (*Store, error) {
-	return &Store{
+	s := &Store{
 		dir: dir, items: map[key]*Item{},
 		software: shelf{spare: softwareBytes}, inputs: shelf{spare: diskBytes, forInputs: true, keep: keepInputs},
-	}, os.MkdirAll(dir, 0o700)
+	}
+	err := os.MkdirAll(dir, 0o700)
+	s.witnesses.open(dir)
+	return s, err
 }
 
 // A wish says how to get an item.
@@ -204,6 +209,7 @@ func (s *Store) change(edit func() Items) {
 	for _, it := range gone {
 		it.cancel()
 		<-it.done
+		it.guard.forget()
 		_ = sandbox.RemoveAll(it.top) // the pilot's exit removes what is left
 	}
 }
@@ -220,7 +226,10 @@ func (s *Store) Promise(size int64) {
 func (s *Store) Pending() int64 { return s.backlog.Load() }
 
 // Close is called once nothing is held.
-func (s *Store) Close() { s.change(func() Items { return slices.Clone(s.inputs.unused) }) }
+func (s *Store) Close() {
+	s.change(func() Items { return slices.Clone(s.inputs.unused) })
+	s.witnesses.close()
+}
 
 // Items are some that one job holds.
 type Items []*Item
@@ -264,20 +273,24 @@ func (it *Item) expire() {
 	})
 }
 
-// Check fails if one has changed before now, at the end of so much work. The next job then fetches it anew.
-// Bytes are read if that costs little beside the work.
-func (all Items) Check(work time.Duration) error {
-	return all.each(func(g *guard) error { return g.check(work) })
+// Check fails if any of their bytes have changed before now. The next job then fetches that one anew.
+func (all Items) Check() error {
+	t := now()
+	return all.each(func(g *guard) error { return g.checkAll(t, true) })
 }
 
-// ReadSince is check for any bytes that had changed by t.
-func (all Items) ReadSince(t time.Time) error {
-	return all.each(func(g *guard) error { return g.readSince(t) })
+// CheckLater returns a function that fails if any of their bytes have changed by now. The items stay until it has been called, which it must be once.
+func (all Items) CheckLater() func() error {
+	return all.later(func(g *guard, t moment) error { return g.checkAll(t, true) })
 }
 
-// RereadLater returns a function that fails if any bytes have changed by now. The items stay until it has been called, which it must be once.
-func (all Items) RereadLater() func() error {
-	all, now := slices.Clone(all), time.Now()
+// CheckUsedLater is CheckLater for as much of a tree as a program has used.
+func (it *Item) CheckUsedLater(used []sandbox.Used) func() error {
+	return Items{it}.later(func(g *guard, t moment) error { return g.checkUsed(t, used) })
+}
+
+func (all Items) later(check func(*guard, moment) error) func() error {
+	all, t := slices.Clone(all), now()
 	for _, it := range all {
 		it.home.mu.Lock()
 		it.users++
@@ -285,7 +298,7 @@ func (all Items) RereadLater() func() error {
 	}
 	return func() error {
 		defer all.Release()
-		return all.ReadSince(now)
+		return all.each(func(g *guard) error { return check(g, t) })
 	}
 }
 

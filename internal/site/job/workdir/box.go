@@ -24,6 +24,8 @@ type Boxes struct {
 	host  *sandbox.Host
 	dir   string
 	limit int64
+	// Spare, if set, hears with a negative size of the memory of a program that has come to hold half of it, and again when that has ended.
+	Spare func(memory int64)
 
 	mu     sync.Mutex
 	copies []*workingCopy // oldest first
@@ -77,6 +79,12 @@ func (b *Box) Signalled() bool { return b.Seen().Has(trace.Signalled) }
 // Run is the sandbox's.
 func (b *Box) Run(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
 	cmd.Untraced, cmd.NoLoans = b.Untraced, b.NoLoans
+	if spare := b.home.Spare; spare != nil {
+		cmd.Grows = func() func() {
+			spare(-cmd.Memory)
+			return func() { spare(cmd.Memory) }
+		}
+	}
 	return b.Sandbox.Run(ctx, cmd)
 }
 

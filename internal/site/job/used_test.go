@@ -1,0 +1,125 @@
+package job
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
+)
+
+func newTracedRotting(t *testing.T) *rotting {
+	r := newRotting(t)
+	if err := r.runner.cfg.Sandboxes.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	if err := r.runner.cfg.Sandboxes.Tracing(); err != nil {
+		t.Skip(err)
+	}
+	return r
+}
+
+func needsPython(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+}
+
+// Each program gets at one file in its own way. That file rots after the program has used it, and others rot that it has not.
+func TestEveryWayToAFileOfTheSoftwareIsChecked(t *testing.T) {
+	const script = "#!/bin/sh\n:\n#thirteen"
+	for name, use := range map[string]string{
+		"its name":              "cat /opt/env/d/it",
+		"a link inside":         "cat /opt/env/link/it",
+		"a link from outside":   "ln -s /opt/env/d l; cat l/../d/it",
+		"a working folder":      "cd /opt/env/d; cat it",
+		"an open folder":        "exec 7</opt/env; cat /dev/fd/7/d/it",
+		"an exec":               "/opt/env/d/it",
+		"a script's first line": "/opt/env/outer",
+		"a mount of its own":    "mkdir m; unshare -rm sh -c 'mount --rbind /opt/env m && cat m/d/it' || cat /opt/env/d/it",
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, b := newTracedRotting(t), shell("("+use+") >/dev/null || exit; "+pause)
+			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{
+				"d/": "", "d/it*": script, "link@": "d", "outer*": "#!/opt/env/link/it\n", "unused": "thirteen long",
+			})}
+			if name != "a mount of its own" {
+				r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
+			}
+			r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(int64(len(script)), rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+		})
+	}
+}
+
+func TestABinarysLoaderIsChecked(t *testing.T) {
+	const usual, own = "/lib64/ld-linux-x86-64.so.2", "/opt/env/its-own-loader.so2"
+	program, _ := os.ReadFile("/bin/true")
+	loader, err := os.ReadFile(usual)
+	if err != nil || !strings.Contains(string(program), usual) {
+		t.Skip("this machine has another loader")
+	}
+	r, b := newTracedRotting(t), shell("/opt/env/true || exit; "+pause)
+	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{
+		"true*": strings.Replace(string(program), usual, own, 1), filepath.Base(own) + "*": string(loader),
+	})}
+	r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(int64(len(loader)), rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+}
+
+func TestANameThatHasGoneFromTheSoftwareSpoilsARunThatMissesIt(t *testing.T) {
+	for name, command := range map[string][]string{
+		"a lookup":            {"sh", "-c", "test -e /opt/env/bin/true; true"},
+		"a link from outside": {"sh", "-c", "ln -s /opt/env l; test -e l/bin/true; true"},
+		"a listing":           {"ls", "/opt/env/bin"},
+		"the PATH":            {"true"},
+		"a start":             {"/opt/env/bin/true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, b := newTracedRotting(t), shell("")
+			b.Program.Command, b.Program.Env = command, map[string]string{"PATH": "/opt/env/bin:/usr/bin:/bin"}
+			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"bin/": "", "bin/true*": "#!/bin/sh\n:\n#"})}
+			r.run(b).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
+			r.harm(13, os.Remove)
+			r.run(b).ends(machineAtFault, local.ErrDamaged.Error())
+			r.run(b).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
+		})
+	}
+}
+
+// The input rots after the program has had it. That is found only by reading it again, which is needed only if the tracer has not checked.
+func TestAnInputIsReadAgainOnlyIfTheTracerCouldNotCheckIt(t *testing.T) {
+	needsPython(t)
+	for read, again := range map[string]bool{
+		"os.read(f, 9); os.pread(f, 5, 3); os.sendfile(1, f, None, 2)": false,
+		"mmap.mmap(f, 0, prot=mmap.PROT_READ)[:]":                      true,
+		"ctypes.CDLL(None).ioctl(1, 0x40049409, f)":                    true, // FICLONE
+	} {
+		t.Run(read, func(t *testing.T) {
+			r, b := newTracedRotting(t), shell(`python3 -c 'import ctypes, mmap, os, sys; f = os.open(sys.argv[1], 0); `+read+`' $1 || exit; `+pause, "{input}")
+			b.Inputs = []*api.Input{r.input("a", "thirteen long")}
+			o := r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) })
+			if again {
+				o.ends(machineAtFault, local.ErrDamaged.Error())
+			} else {
+				o.ends(api.Outcome_OUTCOME_SUCCEEDED, "")
+			}
+		})
+	}
+}
+
+func TestNoReadOfAnInputOrOfSoftwarePassesTheKernelsCacheBy(t *testing.T) {
+	needsPython(t)
+	r, b := newTracedRotting(t), shell(`python3 -c 'import fcntl, os, sys
+for name in sys.argv[1], "/opt/env/table":
+	opened, changed = os.open(name, os.O_DIRECT), os.open(name, 0)
+	fcntl.fcntl(changed, fcntl.F_SETFL, os.O_DIRECT)
+	print([fcntl.fcntl(f, fcntl.F_GETFL) & os.O_DIRECT for f in (opened, changed)])' $1`, "{input}")
+	if f, err := os.OpenFile(filepath.Join(t.TempDir(), "f"), os.O_CREATE|os.O_WRONLY|unix.O_DIRECT, 0o600); err != nil || f.Close() != nil {
+		t.Skip(err)
+	}
+	b.Inputs, b.Software = []*api.Input{r.input("a", "bytes")}, &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "bytes"})}
+	r.run(b).gives(map[string]string{"stdout": "[0, 0]\n[0, 0]\n"})
+}

@@ -1,0 +1,195 @@
+package trace
+
+import (
+	"bytes"
+	"debug/elf"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Software is gigabytes, of which a program uses little, so the tracer lists what it uses, and only that is checked.
+//
+// The invariant: unless Unlisted has been told, every entry of the software that has had a part in the result of a call
+// is on the list before the thread goes on. A name is followed link by link, from wherever it starts, so each folder and
+// link on its way is listed too. An open file is known by what the kernel calls it. An exec reads files with no call,
+// so the tracer reads their first bytes itself, to find their interpreters. A program that changes its mounts may have
+// other names for anything, and is Unlisted. See journal/checking-what-was-used.md.
+
+// A Use is the first byte of a record of that list. A full path with no links follows, and then a zero byte.
+type Use byte
+
+const (
+	// Absent is a name that led nowhere.
+	Absent Use = 'a'
+	// Passed is an entry of which a program may know the kind and the size.
+	Passed Use = 'p'
+	// Read is one of which it may know the bytes, the target or the names.
+	Read Use = 'r'
+)
+
+// A place's state is what readlink has said of it. Software does not change, so it is asked once.
+type placeState struct {
+	target string
+	err    error
+	read   bool
+}
+
+func usedCalls() []call {
+	return []call{{names: strings.Fields("mount pivot_root chroot open_tree open_tree_attr fsopen"), enter: func(t *tracer, _ *thread) bool {
+		t.unlisted("the program changes its mounts")
+		return false
+	}}}
+}
+
+func (t *tracer) lists() bool { return len(t.Software) > 0 && !t.told[Unlisted] }
+
+func (t *tracer) unlisted(why string) {
+	if t.lists() {
+		t.tell(Unlisted, "%s", why)
+	}
+}
+
+func (t *tracer) inSoftware(name string) bool {
+	return slices.ContainsFunc(t.Software, func(folder string) bool {
+		return strings.HasPrefix(name, folder) && (len(name) == len(folder) || name[len(folder)] == '/')
+	})
+}
+
+func (t *tracer) list(use Use, name string) {
+	if _, err := io.WriteString(t.Used, string(use)+name+"\x00"); err != nil {
+		t.unlisted(err.Error())
+	}
+}
+
+// look is readlink for a name whose folders are no links. It gives EINVAL for what is no link.
+func (t *tracer) look(name string) (target string, _ error) {
+	if s := t.places[name]; s != nil {
+		return s.target, s.err
+	}
+	target, err := os.Readlink(name)
+	if !t.inSoftware(name) {
+		return target, err
+	}
+	t.places[name] = &placeState{target: target, err: err, read: err == nil}
+	switch {
+	case err == nil:
+		t.list(Read, name)
+	case errors.Is(err, unix.EINVAL):
+		t.list(Passed, name)
+	default:
+		t.list(Absent, name)
+	}
+	return target, err
+}
+
+// follow lists what a thread's lookup of a name has passed, and returns where that ends, if anywhere.
+// denied says that the thread was kept out of a folder, as the tracer then may be.
+func (t *tracer) follow(thread int, name string, denied bool) (end string) {
+	const mostLinks = 40 // as in Linux
+	for links := 0; name != "" && links <= mostLinks; {
+		var part string
+		switch part, name, _ = strings.Cut(name, "/"); {
+		case part == "" || part == ".":
+			continue
+		case part == "..":
+			end = end[:max(strings.LastIndexByte(end, '/'), 0)]
+			continue
+		case end == "/proc" && (part == "self" || part == "thread-self"):
+			part = strconv.Itoa(thread)
+		}
+		switch target, err := t.look(end + "/" + part); {
+		case err == nil:
+			if links, name = links+1, target+"/"+name; path.IsAbs(target) {
+				end = ""
+			}
+		case errors.Is(err, unix.EINVAL):
+			end += "/" + part
+		case errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || denied && errors.Is(err, unix.EACCES):
+			return ""
+		default:
+			t.unlisted(err.Error())
+			return ""
+		}
+	}
+	return end
+}
+
+// listRead lists a file or a folder as read, if it is of the software. Its name has no links.
+func (t *tracer) listRead(name string) {
+	if !t.inSoftware(name) {
+		return
+	}
+	if _, _ = t.look(name); !t.places[name].read {
+		t.places[name].read = true
+		t.list(Read, name)
+	}
+}
+
+// listOpen follows a call that has opened a file.
+func (t *tracer) listOpen(th *thread, fd int) {
+	if name := th.file(fd); name == "" {
+		t.unlisted("a process has hidden a file that it has opened")
+	} else {
+		t.listRead(name)
+	}
+}
+
+// listProgram lists what the kernel reads to run a file.
+func (t *tracer) listProgram(thread int, name string) {
+	const mostInterpreters = 6 // as in Linux, and the loader
+	for range mostInterpreters + 1 {
+		if name = t.follow(thread, name, false); name == "" {
+			return
+		}
+		t.listRead(name)
+		next, err := interpreterOf(name)
+		if err != nil {
+			t.unlisted(err.Error())
+		}
+		if name = next; name == "" {
+			return
+		} else if !path.IsAbs(name) {
+			name = "/proc/self/cwd/" + name
+		}
+	}
+}
+
+// interpreterOf returns what a script's first line or a binary's header names, if anything.
+func interpreterOf(name string) (string, error) {
+	if info, err := os.Lstat(name); err != nil || !info.Mode().IsRegular() {
+		return "", err
+	}
+	f, err := os.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	head := make([]byte, 256) // as much as the kernel reads
+	n, err := f.Read(head)
+	if line, isScript := bytes.CutPrefix(head[:n], []byte("#!")); isScript {
+		line = bytes.TrimLeft(line, " \t")
+		return string(line[:bytes.IndexAny(append(line, 0), " \t\n\x00")]), nil
+	} else if errors.Is(err, io.EOF) {
+		return "", nil
+	} else if !bytes.HasPrefix(head, []byte(elf.ELFMAG)) {
+		return "", err
+	}
+	binary, err := elf.NewFile(f)
+	if err != nil {
+		return "", err
+	}
+	for _, part := range binary.Progs {
+		if part.Type == elf.PT_INTERP {
+			loader, err := io.ReadAll(io.LimitReader(part.Open(), unix.PathMax))
+			return unix.ByteSliceToString(loader), err
+		}
+	}
+	return "", nil
+}
