@@ -2189,6 +2189,7 @@ type Job struct {
 	InputSizes    []int64                `protobuf:"varint,151,rep,packed,name=input_sizes,json=inputSizes,proto3" json:"input_sizes,omitempty"`                                     // with_pieces
 	CountsIn      uint64                 `protobuf:"varint,152,opt,name=counts_in,json=countsIn,proto3" json:"counts_in,omitempty"`                                                  // with_pieces: the task or retry that has the job now
 	Seeds         []uint32               `protobuf:"varint,930,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`                                                                 // with inputs listed: each step's {seed}. With entries, those set aside for each input's ranges in turn.
+	LogsDue       bool                   `protobuf:"varint,935,opt,name=logs_due,json=logsDue,proto3" json:"logs_due,omitempty"`                                                     // it is cancelled, and its attempts may yet get the logs that it had saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2333,6 +2334,13 @@ func (x *Job) GetSeeds() []uint32 {
 		return x.Seeds
 	}
 	return nil
+}
+
+func (x *Job) GetLogsDue() bool {
+	if x != nil {
+		return x.LogsDue
+	}
+	return false
 }
 
 // BegunPiece is some of a job's steps, or all, that have been bound. A save may go on past end_step, and that rest does not count.
@@ -5693,7 +5701,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x15SaveCapabilitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\xfc\x04\n" +
+	"\x05_next\"\x98\x05\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -5712,7 +5720,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\vinput_sizes\x18\x97\x01 \x03(\x03R\n" +
 	"inputSizes\x12\x1c\n" +
 	"\tcounts_in\x18\x98\x01 \x01(\x04R\bcountsIn\x12\x15\n" +
-	"\x05seeds\x18\xa2\a \x03(\rR\x05seeds\x1a9\n" +
+	"\x05seeds\x18\xa2\a \x03(\rR\x05seeds\x12\x1a\n" +
+	"\blogs_due\x18\xa7\a \x01(\bR\alogsDue\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +

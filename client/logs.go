@@ -19,7 +19,7 @@ import (
 type Logs struct{ Stdout, Stderr []byte }
 
 // Logged picks the attempt whose logs to read: the one with that number, counted from 1 over all
-// retries, or for 0 the one that committed, or else the last that is running or kept any.
+// retries, or for 0 the one that committed, or the first of [Job.CancelledLogs], or else the last that is running or kept any.
 func (j Job) Logged(number int) (*api.Attempt, error) {
 	attempts := j.GetAttempts()
 	switch {
@@ -33,6 +33,8 @@ func (j Job) Logged(number int) (*api.Attempt, error) {
 		attempts = attempts[number-1 : number]
 	case j.Result() != nil:
 		return j.Result(), nil
+	case len(j.CancelledLogs()) > 0:
+		return j.CancelledLogs()[0], nil
 	}
 	var last *api.Attempt // pieces end in any order
 	for _, attempt := range slices.Backward(attempts) {
@@ -54,20 +56,27 @@ func (j Job) Logged(number int) (*api.Attempt, error) {
 
 // RunningPieces returns the live attempts of a job that is in pieces, in step order.
 func (j Job) RunningPieces() []*api.Attempt {
-	return j.pieces(func(a *api.Attempt) bool { return OutcomeWord(a) == Running })
-}
-
-// CancelledPieces returns those that were running when the job was cancelled and have kept their logs, in step order.
-func (j Job) CancelledPieces() []*api.Attempt {
-	return j.pieces(func(a *api.Attempt) bool {
-		return j.GetState() == Cancelled && !j.GetRemoved() && a.GetStored().GetObject() == api.LastLogsObject(a.GetId())
-	})
-}
-
-func (j Job) pieces(wanted func(*api.Attempt) bool) []*api.Attempt {
-	pieces := slices.DeleteFunc(slices.Clone(j.GetAttempts()), func(a *api.Attempt) bool { return a.Piece() == "" || !wanted(a) })
-	slices.SortFunc(pieces, func(a, b *api.Attempt) int { return cmp.Compare(a.GetId().GetPiece(), b.GetId().GetPiece()) })
+	pieces := slices.DeleteFunc(slices.Clone(j.GetAttempts()), func(a *api.Attempt) bool { return a.Piece() == "" || OutcomeWord(a) != Running })
+	slices.SortFunc(pieces, inStepOrder)
 	return pieces
+}
+
+// CancelledLogs returns the attempts that together have what a cancelled job had printed, in step order: for each piece, the one that got furthest.
+func (j Job) CancelledLogs() (kept []*api.Attempt) {
+	all := j.GetAttempts()
+	kept = slices.DeleteFunc(slices.Clone(all), func(a *api.Attempt) bool {
+		return j.GetState() != Cancelled || a.GetId().GetTask() != all[len(all)-1].GetId().GetTask() || a.GetStored().GetObject() != api.LastLogsObject(a.GetId())
+	})
+	slices.SortStableFunc(kept, func(a, b *api.Attempt) int { return cmp.Compare(b.GetStored().GetSize(), a.GetStored().GetSize()) })
+	if len(kept) > 0 && kept[0].GetId().GetPiece() == kept[0].GetEndStep() && kept[0].Piece() != "" { // a merge that has gathered the pieces' logs
+		return kept[:1]
+	}
+	slices.SortStableFunc(kept, inStepOrder)
+	return slices.CompactFunc(kept, func(a, b *api.Attempt) bool { return inStepOrder(a, b) == 0 })
+}
+
+func inStepOrder(a, b *api.Attempt) int {
+	return cmp.Compare(a.GetId().GetPiece(), b.GetId().GetPiece())
 }
 
 // Logs returns an attempt's logs: from the stores or, so far, from its pilot if it is running.
@@ -100,13 +109,14 @@ func withSeams(files map[string][]byte, stream string) []byte {
 	}
 }
 
-// AwaitLogs returns a job again once the pilots have stored its logs, if it has only just been cancelled.
-func (c *Client) AwaitLogs(ctx context.Context, task uint64, job Job) (_ Job, err error) {
+// AwaitLogs returns a job again once its logs are stored, if it has been cancelled. It gives up after 10 s, with Job.LogsDue still set.
+func (c *Client) AwaitLogs(ctx context.Context, task uint64, job Job) (Job, error) {
+	return c.awaitLogs(ctx, task, job, time.Now())
+}
+
+func (c *Client) awaitLogs(ctx context.Context, task uint64, job Job, since time.Time) (_ Job, err error) {
 	const patience = 10 * time.Second
-	due := func(a *api.Attempt) bool {
-		return a.GetOutcome() == api.Outcome_OUTCOME_STOPPED && a.GetStored() == nil && time.Since(time.UnixMilli(a.GetEndedMs())).Abs() < patience
-	}
-	for failures := 1; err == nil && job.GetState() == Cancelled && !job.GetRemoved() && slices.ContainsFunc(job.GetAttempts(), due); failures++ {
+	for failures := 1; err == nil && job.GetLogsDue() && time.Since(since) < patience; failures++ {
 		if err = dial.Pause(ctx, failures, followEvery); err == nil {
 			job, err = c.Job(ctx, task, job.GetJob())
 		}
@@ -141,12 +151,12 @@ func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt, la
 // TaskLogs calls each, in job order, with the stored logs of every job that has some.
 // The attempt's number is as for [Job.Logged]. If a committed job has been removed, it then returns an error that wraps [ErrIncomplete].
 func (c *Client) TaskLogs(ctx context.Context, task uint64, attempt int, each func(Job, Logs) error) error {
-	removed := 0
+	removed, began := 0, time.Now()
 	err := inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetRemoved() && job.GetState() == Committed && !job.GetIntermediate() {
 			return func() error { removed++; return nil }, nil
 		}
-		job, err := c.AwaitLogs(ctx, task, job)
+		job, err := c.awaitLogs(ctx, task, job, began)
 		if err != nil {
 			return nil, err
 		}
@@ -155,6 +165,11 @@ func (c *Client) TaskLogs(ctx context.Context, task uint64, attempt int, each fu
 			return nil, nil
 		}
 		logs, err := c.Logs(ctx, job, chosen)
+		for i, pieces := 1, job.CancelledLogs(); attempt == 0 && i < len(pieces) && err == nil; i++ {
+			var more Logs
+			more, err = c.Logs(ctx, job, pieces[i])
+			logs = Logs{append(logs.Stdout, more.Stdout...), append(logs.Stderr, more.Stderr...)}
+		}
 		return func() error { return each(job, logs) }, err
 	})
 	if err == nil && removed > 0 {

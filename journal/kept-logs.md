@@ -35,25 +35,26 @@ The object lies under the job's prefix, so `rm` deletes it even if that report n
 
 Each order to stop now costs the leader a read of the job's state. Logs are still not kept if the pilot is gone or of release 0.8, or if the attempt had ended in the same moment and its report was on the way.
 
-### What a cancellation still loses (3332)
+### Finished pieces and saved steps (3332)
 
-An independent model tester cancelled a job that had been cut into pieces. On a running grid, with four steps that each print a line:
+An independent model tester cancelled a job that had been cut into pieces, and one that waited after a reclaim. A finished piece's log lies in its part, and a saved step's in its save.
+Those are recomputable, mostly live in a region's caches, and were let go when the job ended. No pilot holds the job, so nobody was there to store them. The client also printed only one piece.
 
-| The job, when cancelled | `tess logs` printed | It now prints |
-|---|---|---|
-| Two pieces finished, two running | The line of one running piece, and no word of the rest | Both running pieces' lines in step order, and that finished pieces' logs are not kept |
-| Queued after a reclaim, with two steps saved | "stored nothing: the attempt was reclaimed" | The same |
-
-The first guess was one bug, and there were two. Every running piece's log had been stored, and the client chose only the one that ended last. That is fixed, except in the logs of a whole task and on the web page, which show one attempt at a time.
-The other is that a finished piece's log lies in its part, and a saved step's in its save. Those are recomputable, mostly live in a region's caches, and are let go when the job ends. No pilot holds the job, so nobody is there to store them.
-The attempt at a small rule ended on reading that code, and none of these was built:
-
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Keep the parts of a cancelled job, and let the client read them | Users cannot read parts, which hold uncommitted outputs and are charged to nobody. A cache may evict them, so the log would be there only sometimes. |
+| Keep the parts, and let the client read them | A cache may evict them, so the log would be there only sometimes. |
 | Have every piece and every save store its log too | A durable write for each, in all jobs, for the few that are cancelled. Saves stay in their region so that they cost the links nothing. |
-| Bind a last attempt that only gathers the logs | The right design, since it costs only cancelled jobs. But it binds work for a job that has ended, needs a new logged command and new pilots, and must keep parts alive until a slot is free. |
+| Bind a last attempt that only gathers the logs | I first called this the right design, and so built nothing. It binds work for a job that has ended, needs new pilots and a free slot, and must respect the task's sites. |
+| **The leader copies the logs to the stores** | Chosen. |
 
-What is lost is the log of steps that succeeded, which running them again gives back. `TestACancelledJobKeepsTheLogsOfItsPieces` and `TestACancelledJobKeepsTheLogsOfItsSavedSteps` are expected to fail at that point.
+What I had missed is that [partial results](partial-results.md) already read single files of a save or a part, from anywhere. So the leader needs no pilot, and fetches only the logs.
+The first table refused to move logs through the leader because a cancellation would wait. This does it afterwards, eight jobs at a time, and running attempts' logs still go straight from their pilots.
 
-**Tests.** `TestACancelledJobKeepsItsLogs`, which was expected to fail, and `TestACancelledAttemptsLogsAreChargedOnceAndGoWithItsJob`.
+The cancellation files each job that has begun, and the essay in `internal/control/queue/salvage.go` has the invariant. A list in the leader's memory would have been shorter, but a cancellation
+and an election often come together. Filing costs one small record for each job that has had an attempt, and nothing for the rest of a task.
+
+A stopped attempt's pilot has fuller logs than any save, so the leader waits a lease for it. If a job has both, the client takes the larger for each piece, since an attempt that was stopped while it fetched its save has printed nothing.
+The logs are still lost if both caches that had a save lose it first, or cannot be reached for a day. A running job would have lost that work too.
+
+**Tests.** `TestACancelledJobKeepsItsLogs`, `TestACancelledJobKeepsTheLogsOfItsPieces` and `TestACancelledJobKeepsTheLogsOfItsSavedSteps` were expected to fail.
+`TestACancelledAttemptsLogsAreChargedOnceAndGoWithItsJob` and `TestACancelledJobsProgressStaysUntilItsLogsAreSalvaged` check the log's side.

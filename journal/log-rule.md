@@ -23,7 +23,7 @@ A name is not enough for a seat. An empty folder may take a name at a new addres
 That proved needless: only stores on the roster are ever sent the log, so a folder that has a copy has counted. A store counts at the roster's address, or anywhere with a copy. So all the stores may still move at once.
 
 We also first took the reuse of a name for the operator's word that the old store is lost. A script that replaces machines would then have reopened the hole. It takes `tess admin quorum lost NAME`, or a removal.
-What is left is a false declaration: if those stores' old folders run again, and a restore hears only them, it believes them.
+What is left is a false declaration: if those stores' old folders run again, and a restore hears only them, it believes them (5093). No rule can end that: every disk that the restore reaches is as it would be if nothing had happened since.
 
 The simulation now adds stores while the old ones are down, and its restores know only what the backup and the logs name. With a store enrolled at once, 18 of seeds 1 to 600 lose a confirmed entry.
 

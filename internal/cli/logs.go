@@ -106,8 +106,10 @@ func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logP
 		defer note(cmd, "Job %s runs in pieces: %s. It commits all their logs, in step order.", t, job.PieceProgress())
 		return pieceLogs(cmd, c, t, job, pieces, to)
 	}
-	if pieces := job.CancelledPieces(); number == 0 && len(pieces) > 0 {
-		defer note(cmd, "Job %s was cancelled while those pieces ran. The logs of finished pieces are not kept.", t)
+	if job.GetLogsDue() {
+		defer note(cmd, "Job %s was cancelled, and some of its logs are still on their way to the stores. Ask again later.", t)
+	}
+	if pieces := job.CancelledLogs(); number == 0 && len(pieces) > 1 {
 		return pieceLogs(cmd, c, t, job, pieces, to)
 	}
 	attempt, err := job.Logged(number)

@@ -14,7 +14,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestACancelledJobKeepsItsLogs(t *testing.T) {
@@ -112,6 +111,9 @@ func cancelledHalfway(t *testing.T, slots int, halfway func(g *gridtest.Grid, ta
 	halfway(g, task)
 	g.Run("cancel", task)
 	stdout, stderr, _ = g.Try("logs", "--stdout", task+".0")
+	if whole, _, _ := g.Try("logs", "--stdout", task); whole != stdout {
+		t.Errorf("the task's logs are %q, and its job's %q", whole, stdout)
+	}
 	return stdout, stderr
 }
 
@@ -125,10 +127,9 @@ func inPieces(g *gridtest.Grid, task string) {
 func TestACancelledJobKeepsTheLogsOfItsPieces(t *testing.T) {
 	t.Parallel()
 	got, said := cancelledHalfway(t, 4, inPieces)
-	if !strings.HasSuffix(got, "step 2\nstep 3\n") || !strings.Contains(said, "finished pieces") {
-		t.Fatalf("the pieces that were running printed %q, and tess said %q", got, said)
+	if got != "step 0\nstep 1\nstep 2\nstep 3\n" {
+		t.Errorf("its pieces printed %q, and tess said %q", got, said)
 	}
-	bugtest.Shows(t, !strings.Contains(got, "step 0"), "3332: the logs of its finished pieces are lost", got)
 }
 
 func TestACancelledJobKeepsTheLogsOfItsSavedSteps(t *testing.T) {
@@ -141,5 +142,7 @@ func TestACancelledJobKeepsTheLogsOfItsSavedSteps(t *testing.T) {
 			return job().GetState() == client.Queued && slices.ContainsFunc(job().GetAttempts(), func(a *api.Attempt) bool { return a.GetUsage().GetSaves() > 0 })
 		})
 	})
-	bugtest.Shows(t, !strings.Contains(got, "step 0"), "3332: the logs of its saved steps are lost", got+said)
+	if !strings.HasPrefix(got, "step 0\nstep 1\n") {
+		t.Errorf("its saved steps printed %q, and tess said %q", got, said)
+	}
 }

@@ -89,6 +89,9 @@ func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
 	}
 	h := s.history(t, job)
 	s.stopRun(t, h, reason)
+	if c.GetSalvages() {
+		s.fileSalvage(t, job, h)
+	}
 	h.Reason, h.Released = reason, released
 	s.settle(t, job, h, to)
 	return true
@@ -132,6 +135,11 @@ func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 			changed += t.progress.awaiting()
 		}
 		return changed + s.holdAll(t, HeldBy+c.GetBy())
+	}
+	for job, st := range t.states.all() {
+		if c.GetSalvages() && st&hasHistory != 0 && !st.phase().ended() {
+			s.fileSalvage(t, job, s.history(t, job))
+		}
 	}
 	s.feed.add(Change{Kind: TaskStopped, Task: t.Task})
 	return changed + s.moveAll(t, cancelled, waiting, blocked, held)

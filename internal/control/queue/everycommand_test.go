@@ -56,10 +56,25 @@ func (w *world) commands(t *rapid.T) map[protoreflect.Name]func() proto.Message 
 		"control": func() proto.Message {
 			at := w.pickJob(t)
 			c := &Control{Action: Control_Action(rapid.Int32Range(1, 5).Draw(t, "control")), Task: at.task, By: "ada", Key: fmt.Sprint(few())}
+			c.Salvages = c.GetAction() == Control_ACTION_CANCEL && coin()
 			if c.Recorded, c.Lasting, c.LeavesMark, c.Wary = true, true, true, coin(); coin() {
 				c.Jobs = []uint32{at.job}
 			}
 			return c
+		},
+		"salvaged": func() proto.Message {
+			filed, err := ReadUnsalvaged(w.leader.db, nil, 1+int(few()))
+			w.leader.check(err)
+			at := w.pickJob(t)
+			jobs := []*Salvage{{Task: at.task, Job: at.job}}
+			for _, u := range filed {
+				done := &Salvage{Task: u.GetTask(), Job: u.GetJob()}
+				for _, p := range u.Pieces {
+					done.Logs = append(done.Logs, &api.Stored{Object: api.LastLogsObject(p.GetId()), Size: 5})
+				}
+				jobs = append(jobs, done)
+			}
+			return &Salvaged{Jobs: jobs}
 		},
 		"reserve":  func() proto.Message { return &Reserve{User: "ada", Size: 10, OutputQuotaBytes: 2000, Strict: true} },
 		"register": func() proto.Message { return &Register{Files: []*api.File{file()}} },

@@ -105,11 +105,13 @@ func (j *Job) WaitingPieces(first, end uint32) (pieces []*Piece) {
 }
 
 // Parts returns the outputs of the finished pieces, in step order.
-func (j *Job) Parts() (parts []*api.Part) {
-	for i, p := range j.History.GetPieces() {
+func (j *Job) Parts() []*api.Part { return j.History.parts() }
+
+func (h *History) parts() (parts []*api.Part) {
+	for i, p := range h.GetPieces() {
 		if kept := p.GetPart(); kept != nil {
 			parts = append(parts, &api.Part{
-				Piece: p.GetFirst(), EndStep: j.History.endOf(i), Attempt: kept.GetAttempt(),
+				Piece: p.GetFirst(), EndStep: h.endOf(i), Attempt: kept.GetAttempt(),
 				Region: kept.GetRegion(), Serial: kept.GetSerial(), Hash: kept.GetHash(), Size: kept.GetSize(), RanS: kept.GetRanS(),
 			})
 		}

@@ -155,6 +155,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		expiring{s}.expire(kind.Expire)
 	case *Command_GroupQuotas:
 		books{s}.setQuotas(kind.GroupQuotas)
+	case *Command_Salvaged:
+		s.salvaged(kind.Salvaged)
 	case *Command_Refusal:
 		s.keepRefusal(kind.Refusal)
 	case *Command_Sweep:

@@ -116,6 +116,7 @@ type Command struct {
 	//	*Command_Expire
 	//	*Command_GroupQuotas
 	//	*Command_Bill
+	//	*Command_Salvaged
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -409,6 +410,15 @@ func (x *Command) GetBill() *Bill {
 	return nil
 }
 
+func (x *Command) GetSalvaged() *Salvaged {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Salvaged); ok {
+			return x.Salvaged
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -530,6 +540,10 @@ type Command_Bill struct {
 	Bill *Bill `protobuf:"bytes,380,opt,name=bill,proto3,oneof"`
 }
 
+type Command_Salvaged struct {
+	Salvaged *Salvaged `protobuf:"bytes,931,opt,name=salvaged,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -587,6 +601,8 @@ func (*Command_Expire) isCommand_Kind() {}
 func (*Command_GroupQuotas) isCommand_Kind() {}
 
 func (*Command_Bill) isCommand_Kind() {}
+
+func (*Command_Salvaged) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -3665,6 +3681,7 @@ type Control struct {
 	LeavesMark    bool                   `protobuf:"varint,82,opt,name=leaves_mark,json=leavesMark,proto3" json:"leaves_mark,omitempty"`       // a removal notes that the task and its retries once existed
 	Wary          bool                   `protobuf:"varint,83,opt,name=wary,proto3" json:"wary,omitempty"`                                     // a release does not turn off the hold for jobs that fail alike, which comes only once anyway
 	Priority      int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
+	Salvages      bool                   `protobuf:"varint,930,opt,name=salvages,proto3" json:"salvages,omitempty"` // a cancellation files the jobs that have begun, for their logs to be kept
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3776,6 +3793,134 @@ func (x *Control) GetPriority() int32 {
 	return 0
 }
 
+func (x *Control) GetSalvages() bool {
+	if x != nil {
+		return x.Salvages
+	}
+	return false
+}
+
+// Salvage is a cancelled job whose saves and parts may hold logs.
+type Salvage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Job           uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Parts         []*api.Part            `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`                     // as it is filed
+	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // likewise
+	Logs          []*api.Stored          `protobuf:"bytes,5,rep,name=logs,proto3" json:"logs,omitempty"`                       // in Salvaged: each is the last logs of one of its attempts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Salvage) Reset() {
+	*x = Salvage{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Salvage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Salvage) ProtoMessage() {}
+
+func (x *Salvage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
+func (*Salvage) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Salvage) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Salvage) GetJob() uint32 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Salvage) GetParts() []*api.Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Salvage) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *Salvage) GetLogs() []*api.Stored {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+type Salvaged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []*Salvage             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Salvaged) Reset() {
+	*x = Salvaged{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Salvaged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Salvaged) ProtoMessage() {}
+
+func (x *Salvaged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Salvaged.ProtoReflect.Descriptor instead.
+func (*Salvaged) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Salvaged) GetJobs() []*Salvage {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 type Reserve struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	User             string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -3788,7 +3933,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3945,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3958,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Reserve) GetUser() string {
@@ -3861,7 +4006,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +4018,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +4031,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Reservation) GetUser() string {
@@ -3958,7 +4103,7 @@ type Bill struct {
 
 func (x *Bill) Reset() {
 	*x = Bill{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4115,7 @@ func (x *Bill) String() string {
 func (*Bill) ProtoMessage() {}
 
 func (x *Bill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4128,7 @@ func (x *Bill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bill.ProtoReflect.Descriptor instead.
 func (*Bill) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Bill) GetUser() string {
@@ -4026,7 +4171,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4183,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4196,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -4086,7 +4231,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4098,7 +4243,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4111,7 +4256,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddPack) GetUser() string {
@@ -4151,7 +4296,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4308,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4321,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -4238,7 +4383,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4395,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4408,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -4292,7 +4437,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4449,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4462,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Keep) GetUser() string {
@@ -4354,7 +4499,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4511,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4524,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -4423,7 +4568,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4580,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4593,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -4493,7 +4638,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4505,7 +4650,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4518,7 +4663,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -4566,7 +4711,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4723,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4736,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -4620,7 +4765,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4777,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4790,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -4732,7 +4877,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +4889,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4902,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -4800,7 +4945,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +4957,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +4970,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -4869,7 +5014,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +5026,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +5039,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -4937,7 +5082,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +5094,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5107,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -5003,7 +5148,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5160,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5173,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -5062,7 +5207,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5074,7 +5219,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5087,7 +5232,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -5199,7 +5344,7 @@ type SeedAccount struct {
 
 func (x *SeedAccount) Reset() {
 	*x = SeedAccount{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5211,7 +5356,7 @@ func (x *SeedAccount) String() string {
 func (*SeedAccount) ProtoMessage() {}
 
 func (x *SeedAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,7 +5369,7 @@ func (x *SeedAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedAccount.ProtoReflect.Descriptor instead.
 func (*SeedAccount) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SeedAccount) GetNext() uint64 {
@@ -5254,7 +5399,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5411,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5424,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -5330,7 +5475,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5487,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5500,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{53}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Refusal) GetUser() string {
@@ -5404,7 +5549,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5561,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5574,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{54}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Account) GetName() string {
@@ -5499,7 +5644,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a&internal/control/catalog/catalog.proto\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xce\f\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a&internal/control/catalog/catalog.proto\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\x86\r\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -5531,7 +5676,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\aprolong\x18\x90\x02 \x01(\v2\x16.tess.queue.v1.ProlongH\x00R\aprolong\x120\n" +
 	"\x06expire\x18\x91\x02 \x01(\v2\x15.tess.queue.v1.ExpireH\x00R\x06expire\x12@\n" +
 	"\fgroup_quotas\x18\x92\x02 \x01(\v2\x1a.tess.queue.v1.GroupQuotasH\x00R\vgroupQuotas\x12*\n" +
-	"\x04bill\x18\xfc\x02 \x01(\v2\x13.tess.queue.v1.BillH\x00R\x04bill\x12/\n" +
+	"\x04bill\x18\xfc\x02 \x01(\v2\x13.tess.queue.v1.BillH\x00R\x04bill\x126\n" +
+	"\bsalvaged\x18\xa3\a \x01(\v2\x17.tess.queue.v1.SalvagedH\x00R\bsalvaged\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"<\n" +
 	"\n" +
@@ -5848,7 +5994,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
-	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xbb\x03\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xd8\x03\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -5861,14 +6007,23 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\vleaves_mark\x18R \x01(\bR\n" +
 	"leavesMark\x12\x12\n" +
 	"\x04wary\x18S \x01(\bR\x04wary\x12\x1a\n" +
-	"\bpriority\x18n \x01(\x11R\bpriority\"\x82\x01\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x12\x1b\n" +
+	"\bsalvages\x18\xa2\a \x01(\bR\bsalvages\"\x82\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x0f\n" +
 	"\vACTION_HOLD\x10\x02\x12\x12\n" +
 	"\x0eACTION_RELEASE\x10\x03\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x04\x12\x15\n" +
-	"\x11ACTION_PRIORITISE\x10\x05\"w\n" +
+	"\x11ACTION_PRIORITISE\x10\x05\"\x94\x01\n" +
+	"\aSalvage\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\rR\x03job\x12#\n" +
+	"\x05parts\x18\x03 \x03(\v2\r.tess.v1.PartR\x05parts\x12\x19\n" +
+	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12#\n" +
+	"\x04logs\x18\x05 \x03(\v2\x0f.tess.v1.StoredR\x04logs\"6\n" +
+	"\bSalvaged\x12*\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x16.tess.queue.v1.SalvageR\x04jobs\"w\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
@@ -6032,7 +6187,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -6067,158 +6222,164 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*History)(nil),          // 30: tess.queue.v1.History
 	(*PieceState)(nil),       // 31: tess.queue.v1.PieceState
 	(*Control)(nil),          // 32: tess.queue.v1.Control
-	(*Reserve)(nil),          // 33: tess.queue.v1.Reserve
-	(*Reservation)(nil),      // 34: tess.queue.v1.Reservation
-	(*Bill)(nil),             // 35: tess.queue.v1.Bill
-	(*Pack)(nil),             // 36: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 37: tess.queue.v1.AddPack
-	(*Software)(nil),         // 38: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 39: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 40: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 41: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 42: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 43: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 44: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 45: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 46: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 47: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 48: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 49: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 50: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 51: tess.queue.v1.Counters
-	(*SeedAccount)(nil),      // 52: tess.queue.v1.SeedAccount
-	(*Keyed)(nil),            // 53: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 54: tess.queue.v1.Refusal
-	(*Account)(nil),          // 55: tess.queue.v1.Account
-	nil,                      // 56: tess.queue.v1.GroupQuotas.BytesEntry
-	nil,                      // 57: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 58: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 59: tess.queue.v1.Plan.MetaEntry
-	nil,                      // 60: tess.queue.v1.Info.SourceRemovalsEntry
-	nil,                      // 61: tess.queue.v1.Restored.KeepsMsEntry
-	(*api.Report)(nil),       // 62: tess.v1.Report
-	(*api.AttemptID)(nil),    // 63: tess.v1.AttemptID
-	(api.Cause)(0),           // 64: tess.v1.Cause
-	(*api.StockedJobs)(nil),  // 65: tess.v1.StockedJobs
-	(*api.Stored)(nil),       // 66: tess.v1.Stored
-	(*api.Attempt)(nil),      // 67: tess.v1.Attempt
-	(*api.Resources)(nil),    // 68: tess.v1.Resources
-	(*api.Lineage)(nil),      // 69: tess.v1.Lineage
-	(*api.File)(nil),         // 70: tess.v1.File
-	(*api.Needs)(nil),        // 71: tess.v1.Needs
-	(*api.Reused)(nil),       // 72: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 73: tess.v1.TaskSpec
-	(*api.Seeds)(nil),        // 74: tess.v1.Seeds
-	(api.Outcome)(0),         // 75: tess.v1.Outcome
-	(*api.Omission)(nil),     // 76: tess.v1.Omission
-	(*api.Part)(nil),         // 77: tess.v1.Part
-	(*api.SoftwareInfo)(nil), // 78: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 79: tess.v1.Upload
-	(*catalog.Header)(nil),   // 80: tess.catalog.v1.Header
+	(*Salvage)(nil),          // 33: tess.queue.v1.Salvage
+	(*Salvaged)(nil),         // 34: tess.queue.v1.Salvaged
+	(*Reserve)(nil),          // 35: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 36: tess.queue.v1.Reservation
+	(*Bill)(nil),             // 37: tess.queue.v1.Bill
+	(*Pack)(nil),             // 38: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 39: tess.queue.v1.AddPack
+	(*Software)(nil),         // 40: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 41: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 42: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 43: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 44: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 45: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 46: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 47: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 48: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 49: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 50: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 51: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 52: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 53: tess.queue.v1.Counters
+	(*SeedAccount)(nil),      // 54: tess.queue.v1.SeedAccount
+	(*Keyed)(nil),            // 55: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 56: tess.queue.v1.Refusal
+	(*Account)(nil),          // 57: tess.queue.v1.Account
+	nil,                      // 58: tess.queue.v1.GroupQuotas.BytesEntry
+	nil,                      // 59: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 60: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 61: tess.queue.v1.Plan.MetaEntry
+	nil,                      // 62: tess.queue.v1.Info.SourceRemovalsEntry
+	nil,                      // 63: tess.queue.v1.Restored.KeepsMsEntry
+	(*api.Report)(nil),       // 64: tess.v1.Report
+	(*api.AttemptID)(nil),    // 65: tess.v1.AttemptID
+	(api.Cause)(0),           // 66: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 67: tess.v1.StockedJobs
+	(*api.Stored)(nil),       // 68: tess.v1.Stored
+	(*api.Attempt)(nil),      // 69: tess.v1.Attempt
+	(*api.Resources)(nil),    // 70: tess.v1.Resources
+	(*api.Lineage)(nil),      // 71: tess.v1.Lineage
+	(*api.File)(nil),         // 72: tess.v1.File
+	(*api.Needs)(nil),        // 73: tess.v1.Needs
+	(*api.Reused)(nil),       // 74: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 75: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 76: tess.v1.Seeds
+	(api.Outcome)(0),         // 77: tess.v1.Outcome
+	(*api.Omission)(nil),     // 78: tess.v1.Omission
+	(*api.Part)(nil),         // 79: tess.v1.Part
+	(*api.SoftwareInfo)(nil), // 80: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 81: tess.v1.Upload
+	(*catalog.Header)(nil),   // 82: tess.catalog.v1.Header
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
-	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
-	20, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	32, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	33, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	40, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	42, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	43, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	45, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	41, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
-	10, // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
-	21, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	37, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	39, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	41, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
-	22, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	46, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	44, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	48, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	54, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
-	2,  // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
-	12, // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
-	4,  // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
-	5,  // 22: tess.queue.v1.Command.delivered:type_name -> tess.queue.v1.Delivered
-	7,  // 23: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
-	8,  // 24: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
-	9,  // 25: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
-	35, // 26: tess.queue.v1.Command.bill:type_name -> tess.queue.v1.Bill
-	40, // 27: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 28: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
-	6,  // 29: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
-	56, // 30: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
-	11, // 31: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	19, // 32: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	62, // 33: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	63, // 34: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	16, // 35: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	18, // 36: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	15, // 37: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	17, // 38: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	14, // 39: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
-	64, // 40: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	65, // 41: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
-	19, // 42: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
-	62, // 43: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
-	63, // 44: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	63, // 45: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	66, // 46: tess.queue.v1.Stay.logs:type_name -> tess.v1.Stored
-	67, // 47: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	68, // 48: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	26, // 49: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	23, // 50: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	24, // 51: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	69, // 52: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	23, // 53: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	24, // 54: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	26, // 55: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	69, // 56: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	27, // 57: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
-	70, // 58: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	71, // 59: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	57, // 60: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	58, // 61: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	72, // 62: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
-	59, // 63: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
-	73, // 64: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	60, // 65: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	3,  // 66: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	74, // 67: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
-	27, // 68: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
-	29, // 69: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	75, // 70: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	19, // 71: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	29, // 72: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	76, // 73: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	31, // 74: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	77, // 75: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	30, // 76: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 77: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	66, // 78: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	36, // 79: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	70, // 80: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	78, // 81: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	79, // 82: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	38, // 83: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	70, // 84: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	74, // 85: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	74, // 86: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
-	61, // 87: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
-	80, // 88: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
-	47, // 89: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	66, // 90: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	49, // 91: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	66, // 92: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	55, // 93: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	74, // 94: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	74, // 95: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	52, // 96: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	10,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
+	20,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
+	32,  // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	35,  // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	42,  // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	44,  // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	45,  // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	47,  // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	43,  // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	10,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
+	21,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
+	39,  // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	41,  // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	43,  // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	22,  // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	48,  // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	46,  // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	50,  // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	56,  // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	2,   // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
+	12,  // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
+	4,   // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
+	5,   // 22: tess.queue.v1.Command.delivered:type_name -> tess.queue.v1.Delivered
+	7,   // 23: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
+	8,   // 24: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
+	9,   // 25: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
+	37,  // 26: tess.queue.v1.Command.bill:type_name -> tess.queue.v1.Bill
+	34,  // 27: tess.queue.v1.Command.salvaged:type_name -> tess.queue.v1.Salvaged
+	42,  // 28: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,   // 29: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
+	6,   // 30: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
+	58,  // 31: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	11,  // 32: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	19,  // 33: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	64,  // 34: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	65,  // 35: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	16,  // 36: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	18,  // 37: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	15,  // 38: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	17,  // 39: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	14,  // 40: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
+	66,  // 41: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	67,  // 42: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	19,  // 43: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
+	64,  // 44: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	65,  // 45: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	65,  // 46: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	68,  // 47: tess.queue.v1.Stay.logs:type_name -> tess.v1.Stored
+	69,  // 48: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	70,  // 49: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	26,  // 50: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	23,  // 51: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	24,  // 52: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	71,  // 53: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	23,  // 54: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	24,  // 55: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	26,  // 56: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	71,  // 57: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	27,  // 58: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
+	72,  // 59: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	73,  // 60: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	59,  // 61: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	60,  // 62: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	74,  // 63: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	61,  // 64: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
+	75,  // 65: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	62,  // 66: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	3,   // 67: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	76,  // 68: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	27,  // 69: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
+	29,  // 70: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	77,  // 71: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	19,  // 72: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	29,  // 73: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	78,  // 74: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	31,  // 75: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	79,  // 76: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	30,  // 77: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,   // 78: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	79,  // 79: tess.queue.v1.Salvage.parts:type_name -> tess.v1.Part
+	68,  // 80: tess.queue.v1.Salvage.logs:type_name -> tess.v1.Stored
+	33,  // 81: tess.queue.v1.Salvaged.jobs:type_name -> tess.queue.v1.Salvage
+	68,  // 82: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	38,  // 83: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	72,  // 84: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	80,  // 85: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	81,  // 86: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	40,  // 87: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	72,  // 88: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	76,  // 89: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	76,  // 90: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	63,  // 91: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
+	82,  // 92: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
+	49,  // 93: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	68,  // 94: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	51,  // 95: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	68,  // 96: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	57,  // 97: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	76,  // 98: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	76,  // 99: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	54,  // 100: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -6254,6 +6415,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Expire)(nil),
 		(*Command_GroupQuotas)(nil),
 		(*Command_Bill)(nil),
+		(*Command_Salvaged)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -6262,7 +6424,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   61,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,7 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// Ended returns those of the jobs that will never run again. A task that is unknown and left no trace may be
+// Ended returns those of the jobs that will never run again, and whose saved logs are not wanted. A task that is unknown and left no trace may be
 // from a history that a restore has dropped, and another restore may bring it back.
 func Ended(r pebble.Reader, jobs []*api.AttemptID) (ended []*api.AttemptID, err error) {
 	views := map[uint64]*View{}
@@ -26,6 +26,11 @@ func Ended(r pebble.Reader, jobs []*api.AttemptID) (ended []*api.AttemptID, err 
 			over, err = leftTrace(r, id.GetTask())
 		} else {
 			over, err = v.hasEnded(id.GetJob())
+		}
+		if over && err == nil {
+			var filed bool
+			filed, err = AwaitsSalvage(r, id.GetTask(), id.GetJob())
+			over = !filed
 		}
 		if err != nil {
 			return nil, err

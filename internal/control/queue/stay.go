@@ -26,7 +26,7 @@ func (s *step) stay(c *Stay) {
 	if i < 0 {
 		return
 	}
-	if at == absent || at.ended() {
+	if (at == absent || at.ended()) && h.Runs[i].LacksLogs() {
 		s.keepLastLogs(h, i, c.GetLogs())
 	}
 	if at != absent {
@@ -83,11 +83,11 @@ func (r *Run) LacksLogs() bool {
 
 // keepLastLogs gives an attempt of an ended job its logs, once. Whatever removes the job tombstones them too, sooner or later.
 func (s *step) keepLastLogs(h *History, i int, logs *api.Stored) {
-	run := proto.CloneOf(h.GetRuns()[i]) // the feed has shared the old one
-	id := run.GetAttempt().GetId()
-	if logs == nil || !run.LacksLogs() || h.GetRemoved() || logs.GetObject() != api.LastLogsObject(id) {
+	id := h.Runs[i].GetAttempt().GetId()
+	if logs.GetObject() != api.LastLogsObject(id) || h.Runs[i].GetAttempt().GetStored() != nil || h.GetRemoved() {
 		return
 	}
+	run := proto.CloneOf(h.Runs[i]) // the feed has shared the old one
 	run.Attempt.Stored, h.Runs[i] = logs, run
 	s.Put(jobsKey(id.GetTask()).U32(id.GetJob()), h)
 	books{s}.free(id.GetTask(), -charged(logs))

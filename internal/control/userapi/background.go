@@ -33,6 +33,7 @@ func (svc *Service) Lead(ctx context.Context) {
 	chores.Go(func() { crash.Loop(ctx, svc.startTasks) })
 	chores.Go(func() { crash.Loop(ctx, svc.cleanUp) })
 	chores.Go(func() { crash.Loop(ctx, svc.runTimers) })
+	chores.Go(func() { crash.Loop(ctx, svc.salvageLogs) })
 	chores.Go(func() { crash.Loop(ctx, svc.delivery.Lead) })
 	chores.Go(func() { crash.Loop(ctx, svc.Datasets.HashAhead) })
 	chores.Wait()

@@ -34,6 +34,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	caller := auth.Caller(ctx)
 	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: true}
 	c.Lasting = action != queue.Control_ACTION_CANCEL
+	c.Salvages = action == queue.Control_ACTION_CANCEL && svc.Known(queue.Ruled)
 	c.LeavesMark = action == queue.Control_ACTION_REMOVE
 	c.SettlesRules = action == queue.Control_ACTION_RELEASE
 	c.Wary = action == queue.Control_ACTION_RELEASE
@@ -97,5 +98,8 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 		defer unlock()
 	}
 	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
+	if c.GetSalvages() {
+		signal(svc.cancelled)
+	}
 	return &api.ControlResponse{Changed: result.Count, Warnings: warnings}, err
 }

@@ -67,6 +67,7 @@ type Service struct {
 	starts     *taskSet
 	figures    progress.Memo
 	cutLogs    cutLogs
+	cancelled  chan struct{}
 	outputs    taskLocks
 	retries    taskLocks // by original task: see lockRetries
 }
@@ -79,7 +80,7 @@ func New(cfg Config) *Service {
 		Config: cfg,
 		front:  frontend.New(frontend.Config{Node: n, Log: cfg.Log, Queue: cfg.Queue, Directory: cfg.Directory, Known: cfg.Known, Receipts: cfg.Receipts, Room: cfg.Room}),
 		stores: storeclient.New(toStores, cfg.Directory),
-		trees:  newTaskSet(), starts: newTaskSet(),
+		trees:  newTaskSet(), starts: newTaskSet(), cancelled: make(chan struct{}, 1),
 	}
 	logQuotas := func(ctx context.Context) error { return svc.delivery.LogQuotas(ctx, false) }
 	svc.Datasets = datasets.New(datasets.Config{LogQuotas: logQuotas, Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings, Withdraw: cfg.Withdraw})

@@ -283,6 +283,12 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 	if hold := cmp.Or(job.Task.Progress.GetHold(), job.Reason); job.Blocked && hold != "" { // it will not run when its turn comes
 		out.State, out.Reason = queue.Held, hold
 	}
+	if job.State == queue.Cancelled && len(job.Earlier) > 0 {
+		var err error
+		if out.LogsDue, err = queue.AwaitsSalvage(r, job.Task.ID, number); err != nil {
+			return nil, err
+		}
+	}
 	for _, o := range out.GetSkipped() {
 		o.Task, o.Job = chain[0].ID, &number
 		if bare(o) {
