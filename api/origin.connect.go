@@ -26,6 +26,8 @@ const (
 	ArchiveName = "tess.v1.Archive"
 	// ReplicasName is the fully-qualified name of the Replicas service.
 	ReplicasName = "tess.v1.Replicas"
+	// TreesName is the fully-qualified name of the Trees service.
+	TreesName = "tess.v1.Trees"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -48,6 +50,14 @@ const (
 	ReplicasCompareProcedure = "/tess.v1.Replicas/Compare"
 	// ReplicasVouchProcedure is the fully-qualified name of the Replicas's Vouch RPC.
 	ReplicasVouchProcedure = "/tess.v1.Replicas/Vouch"
+	// ReplicasDatasetsProcedure is the fully-qualified name of the Replicas's Datasets RPC.
+	ReplicasDatasetsProcedure = "/tess.v1.Replicas/Datasets"
+	// ReplicasEntriesProcedure is the fully-qualified name of the Replicas's Entries RPC.
+	ReplicasEntriesProcedure = "/tess.v1.Replicas/Entries"
+	// TreesLookProcedure is the fully-qualified name of the Trees's Look RPC.
+	TreesLookProcedure = "/tess.v1.Trees/Look"
+	// TreesOfferProcedure is the fully-qualified name of the Trees's Offer RPC.
+	TreesOfferProcedure = "/tess.v1.Trees/Offer"
 )
 
 // ArchiveClient is a client for the tess.v1.Archive service.
@@ -224,6 +234,10 @@ type ReplicasClient interface {
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
 	// Vouch says whether more than one user's word stands behind an entry's size and adler32.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// Datasets lists those whose files lie in archives, in the order in which they should get trees.
+	Datasets(context.Context, *SweptDatasetsRequest) (*SweptDatasetsResponse, error)
+	// Entries gives some of a dataset's, or none if it has been removed.
+	Entries(context.Context, *SweptEntriesRequest) (*SweptEntriesResponse, error)
 }
 
 // NewReplicasClient constructs a client for the tess.v1.Replicas service. By default, it uses the
@@ -249,13 +263,27 @@ func NewReplicasClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(replicasMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		datasets: connect.NewClient[SweptDatasetsRequest, SweptDatasetsResponse](
+			httpClient,
+			baseURL+ReplicasDatasetsProcedure,
+			connect.WithSchema(replicasMethods.ByName("Datasets")),
+			connect.WithClientOptions(opts...),
+		),
+		entries: connect.NewClient[SweptEntriesRequest, SweptEntriesResponse](
+			httpClient,
+			baseURL+ReplicasEntriesProcedure,
+			connect.WithSchema(replicasMethods.ByName("Entries")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // replicasClient implements ReplicasClient.
 type replicasClient struct {
-	compare *connect.Client[CompareRequest, CompareResponse]
-	vouch   *connect.Client[VouchRequest, VouchResponse]
+	compare  *connect.Client[CompareRequest, CompareResponse]
+	vouch    *connect.Client[VouchRequest, VouchResponse]
+	datasets *connect.Client[SweptDatasetsRequest, SweptDatasetsResponse]
+	entries  *connect.Client[SweptEntriesRequest, SweptEntriesResponse]
 }
 
 // Compare calls tess.v1.Replicas.Compare.
@@ -276,12 +304,34 @@ func (c *replicasClient) Vouch(ctx context.Context, req *VouchRequest) (*VouchRe
 	return nil, err
 }
 
+// Datasets calls tess.v1.Replicas.Datasets.
+func (c *replicasClient) Datasets(ctx context.Context, req *SweptDatasetsRequest) (*SweptDatasetsResponse, error) {
+	response, err := c.datasets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Entries calls tess.v1.Replicas.Entries.
+func (c *replicasClient) Entries(ctx context.Context, req *SweptEntriesRequest) (*SweptEntriesResponse, error) {
+	response, err := c.entries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReplicasHandler is an implementation of the tess.v1.Replicas service.
 type ReplicasHandler interface {
 	// Compare passes a HashRequest to the other origins that hold a file, unless the file has a hash.
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
 	// Vouch says whether more than one user's word stands behind an entry's size and adler32.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// Datasets lists those whose files lie in archives, in the order in which they should get trees.
+	Datasets(context.Context, *SweptDatasetsRequest) (*SweptDatasetsResponse, error)
+	// Entries gives some of a dataset's, or none if it has been removed.
+	Entries(context.Context, *SweptEntriesRequest) (*SweptEntriesResponse, error)
 }
 
 // NewReplicasHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -303,12 +353,28 @@ func NewReplicasHandler(svc ReplicasHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(replicasMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	replicasDatasetsHandler := connect.NewUnaryHandlerSimple(
+		ReplicasDatasetsProcedure,
+		svc.Datasets,
+		connect.WithSchema(replicasMethods.ByName("Datasets")),
+		connect.WithHandlerOptions(opts...),
+	)
+	replicasEntriesHandler := connect.NewUnaryHandlerSimple(
+		ReplicasEntriesProcedure,
+		svc.Entries,
+		connect.WithSchema(replicasMethods.ByName("Entries")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Replicas/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ReplicasCompareProcedure:
 			replicasCompareHandler.ServeHTTP(w, r)
 		case ReplicasVouchProcedure:
 			replicasVouchHandler.ServeHTTP(w, r)
+		case ReplicasDatasetsProcedure:
+			replicasDatasetsHandler.ServeHTTP(w, r)
+		case ReplicasEntriesProcedure:
+			replicasEntriesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -324,4 +390,120 @@ func (UnimplementedReplicasHandler) Compare(context.Context, *CompareRequest) (*
 
 func (UnimplementedReplicasHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Replicas.Vouch is not implemented"))
+}
+
+func (UnimplementedReplicasHandler) Datasets(context.Context, *SweptDatasetsRequest) (*SweptDatasetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Replicas.Datasets is not implemented"))
+}
+
+func (UnimplementedReplicasHandler) Entries(context.Context, *SweptEntriesRequest) (*SweptEntriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Replicas.Entries is not implemented"))
+}
+
+// TreesClient is a client for the tess.v1.Trees service.
+type TreesClient interface {
+	// Look says which files' trees the origin keeps.
+	Look(context.Context, *LookForTreesRequest) (*LookForTreesResponse, error)
+	// Offer has it fetch one from the caller, unless it has it.
+	Offer(context.Context, *OfferTreeRequest) (*OfferTreeResponse, error)
+}
+
+// NewTreesClient constructs a client for the tess.v1.Trees service. By default, it uses the Connect
+// protocol with the binary Protobuf Codec, asks for gzipped responses, and sends uncompressed
+// requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewTreesClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) TreesClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	treesMethods := File_api_origin_proto.Services().ByName("Trees").Methods()
+	return &treesClient{
+		look: connect.NewClient[LookForTreesRequest, LookForTreesResponse](
+			httpClient,
+			baseURL+TreesLookProcedure,
+			connect.WithSchema(treesMethods.ByName("Look")),
+			connect.WithClientOptions(opts...),
+		),
+		offer: connect.NewClient[OfferTreeRequest, OfferTreeResponse](
+			httpClient,
+			baseURL+TreesOfferProcedure,
+			connect.WithSchema(treesMethods.ByName("Offer")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// treesClient implements TreesClient.
+type treesClient struct {
+	look  *connect.Client[LookForTreesRequest, LookForTreesResponse]
+	offer *connect.Client[OfferTreeRequest, OfferTreeResponse]
+}
+
+// Look calls tess.v1.Trees.Look.
+func (c *treesClient) Look(ctx context.Context, req *LookForTreesRequest) (*LookForTreesResponse, error) {
+	response, err := c.look.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Offer calls tess.v1.Trees.Offer.
+func (c *treesClient) Offer(ctx context.Context, req *OfferTreeRequest) (*OfferTreeResponse, error) {
+	response, err := c.offer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TreesHandler is an implementation of the tess.v1.Trees service.
+type TreesHandler interface {
+	// Look says which files' trees the origin keeps.
+	Look(context.Context, *LookForTreesRequest) (*LookForTreesResponse, error)
+	// Offer has it fetch one from the caller, unless it has it.
+	Offer(context.Context, *OfferTreeRequest) (*OfferTreeResponse, error)
+}
+
+// NewTreesHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewTreesHandler(svc TreesHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	treesMethods := File_api_origin_proto.Services().ByName("Trees").Methods()
+	treesLookHandler := connect.NewUnaryHandlerSimple(
+		TreesLookProcedure,
+		svc.Look,
+		connect.WithSchema(treesMethods.ByName("Look")),
+		connect.WithHandlerOptions(opts...),
+	)
+	treesOfferHandler := connect.NewUnaryHandlerSimple(
+		TreesOfferProcedure,
+		svc.Offer,
+		connect.WithSchema(treesMethods.ByName("Offer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tess.v1.Trees/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case TreesLookProcedure:
+			treesLookHandler.ServeHTTP(w, r)
+		case TreesOfferProcedure:
+			treesOfferHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedTreesHandler returns CodeUnimplemented from all methods.
+type UnimplementedTreesHandler struct{}
+
+func (UnimplementedTreesHandler) Look(context.Context, *LookForTreesRequest) (*LookForTreesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Trees.Look is not implemented"))
+}
+
+func (UnimplementedTreesHandler) Offer(context.Context, *OfferTreeRequest) (*OfferTreeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Trees.Offer is not implemented"))
 }

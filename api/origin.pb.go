@@ -72,7 +72,487 @@ func (x HashAheadResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HashAheadResponse_Outcome.Descriptor instead.
 func (HashAheadResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_origin_proto_rawDescGZIP(), []int{18, 0}
+}
+
+type SweptDatasetsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweptDatasetsRequest) Reset() {
+	*x = SweptDatasetsRequest{}
+	mi := &file_api_origin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweptDatasetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweptDatasetsRequest) ProtoMessage() {}
+
+func (x *SweptDatasetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweptDatasetsRequest.ProtoReflect.Descriptor instead.
+func (*SweptDatasetsRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{0}
+}
+
+type SweptDatasetsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Datasets      []*SweptDataset        `protobuf:"bytes,1,rep,name=datasets,proto3" json:"datasets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweptDatasetsResponse) Reset() {
+	*x = SweptDatasetsResponse{}
+	mi := &file_api_origin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweptDatasetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweptDatasetsResponse) ProtoMessage() {}
+
+func (x *SweptDatasetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweptDatasetsResponse.ProtoReflect.Descriptor instead.
+func (*SweptDatasetsResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SweptDatasetsResponse) GetDatasets() []*SweptDataset {
+	if x != nil {
+		return x.Datasets
+	}
+	return nil
+}
+
+type SweptDataset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // as NAME@VERSION
+	Files         uint64                 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweptDataset) Reset() {
+	*x = SweptDataset{}
+	mi := &file_api_origin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweptDataset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweptDataset) ProtoMessage() {}
+
+func (x *SweptDataset) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweptDataset.ProtoReflect.Descriptor instead.
+func (*SweptDataset) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SweptDataset) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SweptDataset) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SweptDataset) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+type SweptEntriesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"` // as NAME@VERSION
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweptEntriesRequest) Reset() {
+	*x = SweptEntriesRequest{}
+	mi := &file_api_origin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweptEntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweptEntriesRequest) ProtoMessage() {}
+
+func (x *SweptEntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweptEntriesRequest.ProtoReflect.Descriptor instead.
+func (*SweptEntriesRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SweptEntriesRequest) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *SweptEntriesRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *SweptEntriesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type SweptEntriesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweptEntriesResponse) Reset() {
+	*x = SweptEntriesResponse{}
+	mi := &file_api_origin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweptEntriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweptEntriesResponse) ProtoMessage() {}
+
+func (x *SweptEntriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweptEntriesResponse.ProtoReflect.Descriptor instead.
+func (*SweptEntriesResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SweptEntriesResponse) GetFiles() []*File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type LookForTreesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Consent       bool                   `protobuf:"varint,2,opt,name=consent,proto3" json:"consent,omitempty"` // ask for TreeState.consents
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookForTreesRequest) Reset() {
+	*x = LookForTreesRequest{}
+	mi := &file_api_origin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookForTreesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookForTreesRequest) ProtoMessage() {}
+
+func (x *LookForTreesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookForTreesRequest.ProtoReflect.Descriptor instead.
+func (*LookForTreesRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LookForTreesRequest) GetFiles() []*File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *LookForTreesRequest) GetConsent() bool {
+	if x != nil {
+		return x.Consent
+	}
+	return false
+}
+
+type LookForTreesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trees         []*TreeState           `protobuf:"bytes,1,rep,name=trees,proto3" json:"trees,omitempty"` // for each file
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookForTreesResponse) Reset() {
+	*x = LookForTreesResponse{}
+	mi := &file_api_origin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookForTreesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookForTreesResponse) ProtoMessage() {}
+
+func (x *LookForTreesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookForTreesResponse.ProtoReflect.Descriptor instead.
+func (*LookForTreesResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LookForTreesResponse) GetTrees() []*TreeState {
+	if x != nil {
+		return x.Trees
+	}
+	return nil
+}
+
+type TreeState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kept          bool                   `protobuf:"varint,1,opt,name=kept,proto3" json:"kept,omitempty"`
+	UnderWay      bool                   `protobuf:"varint,2,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
+	Consents      bool                   `protobuf:"varint,3,opt,name=consents,proto3" json:"consents,omitempty"` // the origin would have its copy read now, though no job needs it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeState) Reset() {
+	*x = TreeState{}
+	mi := &file_api_origin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeState) ProtoMessage() {}
+
+func (x *TreeState) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeState.ProtoReflect.Descriptor instead.
+func (*TreeState) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TreeState) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
+func (x *TreeState) GetUnderWay() bool {
+	if x != nil {
+		return x.UnderWay
+	}
+	return false
+}
+
+func (x *TreeState) GetConsents() bool {
+	if x != nil {
+		return x.Consents
+	}
+	return false
+}
+
+type OfferTreeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferTreeRequest) Reset() {
+	*x = OfferTreeRequest{}
+	mi := &file_api_origin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferTreeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferTreeRequest) ProtoMessage() {}
+
+func (x *OfferTreeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferTreeRequest.ProtoReflect.Descriptor instead.
+func (*OfferTreeRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OfferTreeRequest) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+type OfferTreeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferTreeResponse) Reset() {
+	*x = OfferTreeResponse{}
+	mi := &file_api_origin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferTreeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferTreeResponse) ProtoMessage() {}
+
+func (x *OfferTreeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferTreeResponse.ProtoReflect.Descriptor instead.
+func (*OfferTreeResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{9}
 }
 
 type ListRequest struct {
@@ -86,7 +566,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_origin_proto_msgTypes[0]
+	mi := &file_api_origin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +578,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[0]
+	mi := &file_api_origin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +591,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{0}
+	return file_api_origin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRequest) GetPaths() []string {
@@ -153,7 +633,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_origin_proto_msgTypes[1]
+	mi := &file_api_origin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +645,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[1]
+	mi := &file_api_origin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +658,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{1}
+	return file_api_origin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -262,7 +742,7 @@ type OtherCopy struct {
 
 func (x *OtherCopy) Reset() {
 	*x = OtherCopy{}
-	mi := &file_api_origin_proto_msgTypes[2]
+	mi := &file_api_origin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +754,7 @@ func (x *OtherCopy) String() string {
 func (*OtherCopy) ProtoMessage() {}
 
 func (x *OtherCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[2]
+	mi := &file_api_origin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +767,7 @@ func (x *OtherCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherCopy.ProtoReflect.Descriptor instead.
 func (*OtherCopy) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{2}
+	return file_api_origin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OtherCopy) GetFile() uint32 {
@@ -316,7 +796,7 @@ type EmptyPart struct {
 
 func (x *EmptyPart) Reset() {
 	*x = EmptyPart{}
-	mi := &file_api_origin_proto_msgTypes[3]
+	mi := &file_api_origin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +808,7 @@ func (x *EmptyPart) String() string {
 func (*EmptyPart) ProtoMessage() {}
 
 func (x *EmptyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[3]
+	mi := &file_api_origin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +821,7 @@ func (x *EmptyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyPart.ProtoReflect.Descriptor instead.
 func (*EmptyPart) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{3}
+	return file_api_origin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EmptyPart) GetPath() string {
@@ -375,7 +855,7 @@ type Unproven struct {
 
 func (x *Unproven) Reset() {
 	*x = Unproven{}
-	mi := &file_api_origin_proto_msgTypes[4]
+	mi := &file_api_origin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +867,7 @@ func (x *Unproven) String() string {
 func (*Unproven) ProtoMessage() {}
 
 func (x *Unproven) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[4]
+	mi := &file_api_origin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +880,7 @@ func (x *Unproven) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unproven.ProtoReflect.Descriptor instead.
 func (*Unproven) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{4}
+	return file_api_origin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unproven) GetPath() string {
@@ -427,7 +907,7 @@ type HashRequest struct {
 
 func (x *HashRequest) Reset() {
 	*x = HashRequest{}
-	mi := &file_api_origin_proto_msgTypes[5]
+	mi := &file_api_origin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +919,7 @@ func (x *HashRequest) String() string {
 func (*HashRequest) ProtoMessage() {}
 
 func (x *HashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[5]
+	mi := &file_api_origin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +932,7 @@ func (x *HashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
 func (*HashRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{5}
+	return file_api_origin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HashRequest) GetFile() *File {
@@ -484,7 +964,7 @@ type HashResponse struct {
 
 func (x *HashResponse) Reset() {
 	*x = HashResponse{}
-	mi := &file_api_origin_proto_msgTypes[6]
+	mi := &file_api_origin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +976,7 @@ func (x *HashResponse) String() string {
 func (*HashResponse) ProtoMessage() {}
 
 func (x *HashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[6]
+	mi := &file_api_origin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +989,7 @@ func (x *HashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashResponse.ProtoReflect.Descriptor instead.
 func (*HashResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{6}
+	return file_api_origin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HashResponse) GetHash() []byte {
@@ -571,7 +1051,7 @@ type HashAheadRequest struct {
 
 func (x *HashAheadRequest) Reset() {
 	*x = HashAheadRequest{}
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +1063,7 @@ func (x *HashAheadRequest) String() string {
 func (*HashAheadRequest) ProtoMessage() {}
 
 func (x *HashAheadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +1076,7 @@ func (x *HashAheadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashAheadRequest.ProtoReflect.Descriptor instead.
 func (*HashAheadRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{7}
+	return file_api_origin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HashAheadRequest) GetFile() *File {
@@ -622,7 +1102,7 @@ type HashAheadResponse struct {
 
 func (x *HashAheadResponse) Reset() {
 	*x = HashAheadResponse{}
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +1114,7 @@ func (x *HashAheadResponse) String() string {
 func (*HashAheadResponse) ProtoMessage() {}
 
 func (x *HashAheadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +1127,7 @@ func (x *HashAheadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashAheadResponse.ProtoReflect.Descriptor instead.
 func (*HashAheadResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{8}
+	return file_api_origin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HashAheadResponse) GetOutcome() HashAheadResponse_Outcome {
@@ -666,7 +1146,7 @@ type RucioRequest struct {
 
 func (x *RucioRequest) Reset() {
 	*x = RucioRequest{}
-	mi := &file_api_origin_proto_msgTypes[9]
+	mi := &file_api_origin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +1158,7 @@ func (x *RucioRequest) String() string {
 func (*RucioRequest) ProtoMessage() {}
 
 func (x *RucioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[9]
+	mi := &file_api_origin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +1171,7 @@ func (x *RucioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RucioRequest.ProtoReflect.Descriptor instead.
 func (*RucioRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{9}
+	return file_api_origin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RucioRequest) GetNames() []string {
@@ -710,7 +1190,7 @@ type RucioResponse struct {
 
 func (x *RucioResponse) Reset() {
 	*x = RucioResponse{}
-	mi := &file_api_origin_proto_msgTypes[10]
+	mi := &file_api_origin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +1202,7 @@ func (x *RucioResponse) String() string {
 func (*RucioResponse) ProtoMessage() {}
 
 func (x *RucioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[10]
+	mi := &file_api_origin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +1215,7 @@ func (x *RucioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RucioResponse.ProtoReflect.Descriptor instead.
 func (*RucioResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{10}
+	return file_api_origin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RucioResponse) GetFiles() []*RucioFile {
@@ -757,7 +1237,7 @@ type RucioFile struct {
 
 func (x *RucioFile) Reset() {
 	*x = RucioFile{}
-	mi := &file_api_origin_proto_msgTypes[11]
+	mi := &file_api_origin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +1249,7 @@ func (x *RucioFile) String() string {
 func (*RucioFile) ProtoMessage() {}
 
 func (x *RucioFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[11]
+	mi := &file_api_origin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +1262,7 @@ func (x *RucioFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RucioFile.ProtoReflect.Descriptor instead.
 func (*RucioFile) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{11}
+	return file_api_origin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RucioFile) GetName() string {
@@ -823,7 +1303,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_api_origin_proto_msgTypes[12]
+	mi := &file_api_origin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1315,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[12]
+	mi := &file_api_origin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1328,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{12}
+	return file_api_origin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CompareRequest) GetFile() uint64 {
@@ -875,7 +1355,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_api_origin_proto_msgTypes[13]
+	mi := &file_api_origin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1367,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[13]
+	mi := &file_api_origin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1380,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{13}
+	return file_api_origin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompareResponse) GetAnswers() map[string]*HashResponse {
@@ -926,7 +1406,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_api_origin_proto_msgTypes[14]
+	mi := &file_api_origin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1418,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[14]
+	mi := &file_api_origin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1431,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{14}
+	return file_api_origin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VouchRequest) GetFile() uint64 {
@@ -974,7 +1454,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_api_origin_proto_msgTypes[15]
+	mi := &file_api_origin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1466,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[15]
+	mi := &file_api_origin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1479,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{15}
+	return file_api_origin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VouchResponse) GetVouched() bool {
@@ -1041,7 +1521,32 @@ var File_api_origin_proto protoreflect.FileDescriptor
 
 const file_api_origin_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"m\n" +
+	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"\x16\n" +
+	"\x14SweptDatasetsRequest\"J\n" +
+	"\x15SweptDatasetsResponse\x121\n" +
+	"\bdatasets\x18\x01 \x03(\v2\x15.tess.v1.SweptDatasetR\bdatasets\"H\n" +
+	"\fSweptDataset\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05files\x18\x03 \x01(\x04R\x05files\"Y\n" +
+	"\x13SweptEntriesRequest\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\";\n" +
+	"\x14SweptEntriesResponse\x12#\n" +
+	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"T\n" +
+	"\x13LookForTreesRequest\x12#\n" +
+	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
+	"\aconsent\x18\x02 \x01(\bR\aconsent\"@\n" +
+	"\x14LookForTreesResponse\x12(\n" +
+	"\x05trees\x18\x01 \x03(\v2\x12.tess.v1.TreeStateR\x05trees\"X\n" +
+	"\tTreeState\x12\x12\n" +
+	"\x04kept\x18\x01 \x01(\bR\x04kept\x12\x1b\n" +
+	"\tunder_way\x18\x02 \x01(\bR\bunderWay\x12\x1a\n" +
+	"\bconsents\x18\x03 \x01(\bR\bconsents\"5\n" +
+	"\x10OfferTreeRequest\x12!\n" +
+	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\"\x13\n" +
+	"\x11OfferTreeResponse\"m\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12#\n" +
 	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\x12#\n" +
@@ -1127,10 +1632,15 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01\x123\n" +
 	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse\x12B\n" +
 	"\tHashAhead\x12\x19.tess.v1.HashAheadRequest\x1a\x1a.tess.v1.HashAheadResponse\x128\n" +
-	"\x05Rucio\x12\x15.tess.v1.RucioRequest\x1a\x16.tess.v1.RucioResponse0\x012\x80\x01\n" +
+	"\x05Rucio\x12\x15.tess.v1.RucioRequest\x1a\x16.tess.v1.RucioResponse0\x012\x93\x02\n" +
 	"\bReplicas\x12<\n" +
 	"\aCompare\x12\x17.tess.v1.CompareRequest\x1a\x18.tess.v1.CompareResponse\x126\n" +
-	"\x05Vouch\x12\x15.tess.v1.VouchRequest\x1a\x16.tess.v1.VouchResponseB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x05Vouch\x12\x15.tess.v1.VouchRequest\x1a\x16.tess.v1.VouchResponse\x12I\n" +
+	"\bDatasets\x12\x1d.tess.v1.SweptDatasetsRequest\x1a\x1e.tess.v1.SweptDatasetsResponse\x12F\n" +
+	"\aEntries\x12\x1c.tess.v1.SweptEntriesRequest\x1a\x1d.tess.v1.SweptEntriesResponse2\x8c\x01\n" +
+	"\x05Trees\x12C\n" +
+	"\x04Look\x12\x1c.tess.v1.LookForTreesRequest\x1a\x1d.tess.v1.LookForTreesResponse\x12>\n" +
+	"\x05Offer\x12\x19.tess.v1.OfferTreeRequest\x1a\x1a.tess.v1.OfferTreeResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_origin_proto_rawDescOnce sync.Once
@@ -1145,61 +1655,84 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_origin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_origin_proto_goTypes = []any{
 	(HashAheadResponse_Outcome)(0), // 0: tess.v1.HashAheadResponse.Outcome
-	(*ListRequest)(nil),            // 1: tess.v1.ListRequest
-	(*ListResponse)(nil),           // 2: tess.v1.ListResponse
-	(*OtherCopy)(nil),              // 3: tess.v1.OtherCopy
-	(*EmptyPart)(nil),              // 4: tess.v1.EmptyPart
-	(*Unproven)(nil),               // 5: tess.v1.Unproven
-	(*HashRequest)(nil),            // 6: tess.v1.HashRequest
-	(*HashResponse)(nil),           // 7: tess.v1.HashResponse
-	(*HashAheadRequest)(nil),       // 8: tess.v1.HashAheadRequest
-	(*HashAheadResponse)(nil),      // 9: tess.v1.HashAheadResponse
-	(*RucioRequest)(nil),           // 10: tess.v1.RucioRequest
-	(*RucioResponse)(nil),          // 11: tess.v1.RucioResponse
-	(*RucioFile)(nil),              // 12: tess.v1.RucioFile
-	(*CompareRequest)(nil),         // 13: tess.v1.CompareRequest
-	(*CompareResponse)(nil),        // 14: tess.v1.CompareResponse
-	(*VouchRequest)(nil),           // 15: tess.v1.VouchRequest
-	(*VouchResponse)(nil),          // 16: tess.v1.VouchResponse
-	nil,                            // 17: tess.v1.ListResponse.RefusedEntry
-	nil,                            // 18: tess.v1.ListResponse.NoFolderEntry
-	nil,                            // 19: tess.v1.CompareResponse.AnswersEntry
-	(*File)(nil),                   // 20: tess.v1.File
+	(*SweptDatasetsRequest)(nil),   // 1: tess.v1.SweptDatasetsRequest
+	(*SweptDatasetsResponse)(nil),  // 2: tess.v1.SweptDatasetsResponse
+	(*SweptDataset)(nil),           // 3: tess.v1.SweptDataset
+	(*SweptEntriesRequest)(nil),    // 4: tess.v1.SweptEntriesRequest
+	(*SweptEntriesResponse)(nil),   // 5: tess.v1.SweptEntriesResponse
+	(*LookForTreesRequest)(nil),    // 6: tess.v1.LookForTreesRequest
+	(*LookForTreesResponse)(nil),   // 7: tess.v1.LookForTreesResponse
+	(*TreeState)(nil),              // 8: tess.v1.TreeState
+	(*OfferTreeRequest)(nil),       // 9: tess.v1.OfferTreeRequest
+	(*OfferTreeResponse)(nil),      // 10: tess.v1.OfferTreeResponse
+	(*ListRequest)(nil),            // 11: tess.v1.ListRequest
+	(*ListResponse)(nil),           // 12: tess.v1.ListResponse
+	(*OtherCopy)(nil),              // 13: tess.v1.OtherCopy
+	(*EmptyPart)(nil),              // 14: tess.v1.EmptyPart
+	(*Unproven)(nil),               // 15: tess.v1.Unproven
+	(*HashRequest)(nil),            // 16: tess.v1.HashRequest
+	(*HashResponse)(nil),           // 17: tess.v1.HashResponse
+	(*HashAheadRequest)(nil),       // 18: tess.v1.HashAheadRequest
+	(*HashAheadResponse)(nil),      // 19: tess.v1.HashAheadResponse
+	(*RucioRequest)(nil),           // 20: tess.v1.RucioRequest
+	(*RucioResponse)(nil),          // 21: tess.v1.RucioResponse
+	(*RucioFile)(nil),              // 22: tess.v1.RucioFile
+	(*CompareRequest)(nil),         // 23: tess.v1.CompareRequest
+	(*CompareResponse)(nil),        // 24: tess.v1.CompareResponse
+	(*VouchRequest)(nil),           // 25: tess.v1.VouchRequest
+	(*VouchResponse)(nil),          // 26: tess.v1.VouchResponse
+	nil,                            // 27: tess.v1.ListResponse.RefusedEntry
+	nil,                            // 28: tess.v1.ListResponse.NoFolderEntry
+	nil,                            // 29: tess.v1.CompareResponse.AnswersEntry
+	(*File)(nil),                   // 30: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
-	20, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
-	5,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
-	4,  // 2: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
-	3,  // 3: tess.v1.ListResponse.other_copies:type_name -> tess.v1.OtherCopy
-	17, // 4: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
-	18, // 5: tess.v1.ListResponse.no_folder:type_name -> tess.v1.ListResponse.NoFolderEntry
-	20, // 6: tess.v1.HashRequest.file:type_name -> tess.v1.File
-	20, // 7: tess.v1.HashAheadRequest.file:type_name -> tess.v1.File
-	0,  // 8: tess.v1.HashAheadResponse.outcome:type_name -> tess.v1.HashAheadResponse.Outcome
-	12, // 9: tess.v1.RucioResponse.files:type_name -> tess.v1.RucioFile
-	20, // 10: tess.v1.RucioFile.file:type_name -> tess.v1.File
-	19, // 11: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
-	7,  // 12: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
-	1,  // 13: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	6,  // 14: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
-	8,  // 15: tess.v1.Archive.HashAhead:input_type -> tess.v1.HashAheadRequest
-	10, // 16: tess.v1.Archive.Rucio:input_type -> tess.v1.RucioRequest
-	13, // 17: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
-	15, // 18: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
-	2,  // 19: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	7,  // 20: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
-	9,  // 21: tess.v1.Archive.HashAhead:output_type -> tess.v1.HashAheadResponse
-	11, // 22: tess.v1.Archive.Rucio:output_type -> tess.v1.RucioResponse
-	14, // 23: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
-	16, // 24: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: tess.v1.SweptDatasetsResponse.datasets:type_name -> tess.v1.SweptDataset
+	30, // 1: tess.v1.SweptEntriesResponse.files:type_name -> tess.v1.File
+	30, // 2: tess.v1.LookForTreesRequest.files:type_name -> tess.v1.File
+	8,  // 3: tess.v1.LookForTreesResponse.trees:type_name -> tess.v1.TreeState
+	30, // 4: tess.v1.OfferTreeRequest.file:type_name -> tess.v1.File
+	30, // 5: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	15, // 6: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
+	14, // 7: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
+	13, // 8: tess.v1.ListResponse.other_copies:type_name -> tess.v1.OtherCopy
+	27, // 9: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
+	28, // 10: tess.v1.ListResponse.no_folder:type_name -> tess.v1.ListResponse.NoFolderEntry
+	30, // 11: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	30, // 12: tess.v1.HashAheadRequest.file:type_name -> tess.v1.File
+	0,  // 13: tess.v1.HashAheadResponse.outcome:type_name -> tess.v1.HashAheadResponse.Outcome
+	22, // 14: tess.v1.RucioResponse.files:type_name -> tess.v1.RucioFile
+	30, // 15: tess.v1.RucioFile.file:type_name -> tess.v1.File
+	29, // 16: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	17, // 17: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	11, // 18: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	16, // 19: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	18, // 20: tess.v1.Archive.HashAhead:input_type -> tess.v1.HashAheadRequest
+	20, // 21: tess.v1.Archive.Rucio:input_type -> tess.v1.RucioRequest
+	23, // 22: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	25, // 23: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
+	1,  // 24: tess.v1.Replicas.Datasets:input_type -> tess.v1.SweptDatasetsRequest
+	4,  // 25: tess.v1.Replicas.Entries:input_type -> tess.v1.SweptEntriesRequest
+	6,  // 26: tess.v1.Trees.Look:input_type -> tess.v1.LookForTreesRequest
+	9,  // 27: tess.v1.Trees.Offer:input_type -> tess.v1.OfferTreeRequest
+	12, // 28: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	17, // 29: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	19, // 30: tess.v1.Archive.HashAhead:output_type -> tess.v1.HashAheadResponse
+	21, // 31: tess.v1.Archive.Rucio:output_type -> tess.v1.RucioResponse
+	24, // 32: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	26, // 33: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
+	2,  // 34: tess.v1.Replicas.Datasets:output_type -> tess.v1.SweptDatasetsResponse
+	5,  // 35: tess.v1.Replicas.Entries:output_type -> tess.v1.SweptEntriesResponse
+	7,  // 36: tess.v1.Trees.Look:output_type -> tess.v1.LookForTreesResponse
+	10, // 37: tess.v1.Trees.Offer:output_type -> tess.v1.OfferTreeResponse
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -1214,9 +1747,9 @@ func file_api_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   29,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_api_origin_proto_goTypes,
 		DependencyIndexes: file_api_origin_proto_depIdxs,

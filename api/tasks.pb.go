@@ -4775,7 +4775,8 @@ type ShowDatasetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"` // how many files to list
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`   // how many files to list
+	Trees         bool                   `protobuf:"varint,512,opt,name=trees,proto3" json:"trees,omitempty"` // ask the origins how much of it has trees, which may take 2 s
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4831,8 +4832,77 @@ func (x *ShowDatasetRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ShowDatasetRequest) GetTrees() bool {
+	if x != nil {
+		return x.Trees
+	}
+	return false
+}
+
+// TreeCount says how much of a dataset can be read without first being read whole. Past 400 files it is estimated from a sample.
+type TreeCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`                             // of the files whose tree an origin keeps
+	TwiceBytes    int64                  `protobuf:"varint,2,opt,name=twice_bytes,json=twiceBytes,proto3" json:"twice_bytes,omitempty"` // and a second one too
+	Unheard       []string               `protobuf:"bytes,3,rep,name=unheard,proto3" json:"unheard,omitempty"`                          // the origins that did not say
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeCount) Reset() {
+	*x = TreeCount{}
+	mi := &file_api_tasks_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeCount) ProtoMessage() {}
+
+func (x *TreeCount) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeCount.ProtoReflect.Descriptor instead.
+func (*TreeCount) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *TreeCount) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *TreeCount) GetTwiceBytes() int64 {
+	if x != nil {
+		return x.TwiceBytes
+	}
+	return 0
+}
+
+func (x *TreeCount) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 type ShowDatasetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trees         *TreeCount             `protobuf:"bytes,512,opt,name=trees,proto3" json:"trees,omitempty"` // if asked for, and its files lie in archives
 	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	WarmBytes     map[string]int64       `protobuf:"bytes,2,rep,name=warm_bytes,json=warmBytes,proto3" json:"warm_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by region; only when from is 0, and estimated from a sample past 20,000 files
 	Files         []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
@@ -4843,7 +4913,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4855,7 +4925,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4868,7 +4938,14 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ShowDatasetResponse) GetTrees() *TreeCount {
+	if x != nil {
+		return x.Trees
+	}
+	return nil
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4910,7 +4987,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +4999,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +5012,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4969,7 +5046,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +5058,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4994,7 +5071,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -5023,7 +5100,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5112,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5125,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -5088,7 +5165,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5177,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5190,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -5132,7 +5209,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5144,7 +5221,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5157,7 +5234,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -5176,7 +5253,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5265,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5278,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{64}
+	return file_api_tasks_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -5221,7 +5298,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5310,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5323,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{65}
+	return file_api_tasks_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -5273,7 +5350,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5285,7 +5362,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5298,7 +5375,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{66}
+	return file_api_tasks_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -5324,7 +5401,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5336,7 +5413,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5349,7 +5426,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{67}
+	return file_api_tasks_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DropCopiesResponse) GetHomes() map[string]string {
@@ -5369,7 +5446,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[68]
+	mi := &file_api_tasks_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5381,7 +5458,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[68]
+	mi := &file_api_tasks_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5394,7 +5471,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{68}
+	return file_api_tasks_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -5421,7 +5498,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[69]
+	mi := &file_api_tasks_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5510,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[69]
+	mi := &file_api_tasks_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5523,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{69}
+	return file_api_tasks_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -5940,12 +6017,19 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\"\x15\n" +
 	"\x13ListDatasetsRequest\"D\n" +
 	"\x14ListDatasetsResponse\x12,\n" +
-	"\bdatasets\x18\x01 \x03(\v2\x10.tess.v1.DatasetR\bdatasets\"R\n" +
+	"\bdatasets\x18\x01 \x03(\v2\x10.tess.v1.DatasetR\bdatasets\"i\n" +
 	"\x12ShowDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x8c\x02\n" +
-	"\x13ShowDatasetResponse\x12*\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x15\n" +
+	"\x05trees\x18\x80\x04 \x01(\bR\x05trees\"\\\n" +
+	"\tTreeCount\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x1f\n" +
+	"\vtwice_bytes\x18\x02 \x01(\x03R\n" +
+	"twiceBytes\x12\x18\n" +
+	"\aunheard\x18\x03 \x03(\tR\aunheard\"\xb7\x02\n" +
+	"\x13ShowDatasetResponse\x12)\n" +
+	"\x05trees\x18\x80\x04 \x01(\v2\x12.tess.v1.TreeCountR\x05trees\x12*\n" +
 	"\adataset\x18\x01 \x01(\v2\x10.tess.v1.DatasetR\adataset\x12J\n" +
 	"\n" +
 	"warm_bytes\x18\x02 \x03(\v2+.tess.v1.ShowDatasetResponse.WarmBytesEntryR\twarmBytes\x12#\n" +
@@ -6043,7 +6127,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*SecondInput)(nil),          // 1: tess.v1.SecondInput
@@ -6103,200 +6187,202 @@ var file_api_tasks_proto_goTypes = []any{
 	(*ListDatasetsRequest)(nil),  // 55: tess.v1.ListDatasetsRequest
 	(*ListDatasetsResponse)(nil), // 56: tess.v1.ListDatasetsResponse
 	(*ShowDatasetRequest)(nil),   // 57: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 58: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 59: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 60: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 61: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 62: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 63: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 64: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 65: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 66: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 67: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 68: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 69: tess.v1.TombstonesResponse
-	nil,                          // 70: tess.v1.SecondInput.PairsEntry
-	nil,                          // 71: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 72: tess.v1.JobSpec.EnvEntry
-	nil,                          // 73: tess.v1.Upload.MentionsEntry
-	nil,                          // 74: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 75: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 76: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 77: tess.v1.JobsResponse.SaveCapabilitiesEntry
-	nil,                          // 78: tess.v1.Job.LabelsEntry
-	nil,                          // 79: tess.v1.Job.MetaEntry
-	nil,                          // 80: tess.v1.AddDatasetRequest.MetaEntry
-	nil,                          // 81: tess.v1.Dataset.MetaEntry
-	nil,                          // 82: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 83: tess.v1.SetHashRequest.StampsEntry
-	nil,                          // 84: tess.v1.DropCopiesResponse.HomesEntry
-	(*Program)(nil),              // 85: tess.v1.Program
-	(*Needs)(nil),                // 86: tess.v1.Needs
-	(*Keeping)(nil),              // 87: tess.v1.Keeping
-	(*Stored)(nil),               // 88: tess.v1.Stored
-	(*Manifest)(nil),             // 89: tess.v1.Manifest
-	(*Node)(nil),                 // 90: tess.v1.Node
-	(*Binding)(nil),              // 91: tess.v1.Binding
-	(*Directory)(nil),            // 92: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 93: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 94: tess.v1.Expiry
-	(*AttemptID)(nil),            // 95: tess.v1.AttemptID
-	(*Part)(nil),                 // 96: tess.v1.Part
-	(Outcome)(0),                 // 97: tess.v1.Outcome
-	(*Usage)(nil),                // 98: tess.v1.Usage
-	(Cause)(0),                   // 99: tess.v1.Cause
-	(*File)(nil),                 // 100: tess.v1.File
-	(*Input)(nil),                // 101: tess.v1.Input
+	(*TreeCount)(nil),            // 58: tess.v1.TreeCount
+	(*ShowDatasetResponse)(nil),  // 59: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 60: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 61: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 62: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 63: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 64: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 65: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 66: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 67: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 68: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 69: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 70: tess.v1.TombstonesResponse
+	nil,                          // 71: tess.v1.SecondInput.PairsEntry
+	nil,                          // 72: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 73: tess.v1.JobSpec.EnvEntry
+	nil,                          // 74: tess.v1.Upload.MentionsEntry
+	nil,                          // 75: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 76: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 77: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 78: tess.v1.JobsResponse.SaveCapabilitiesEntry
+	nil,                          // 79: tess.v1.Job.LabelsEntry
+	nil,                          // 80: tess.v1.Job.MetaEntry
+	nil,                          // 81: tess.v1.AddDatasetRequest.MetaEntry
+	nil,                          // 82: tess.v1.Dataset.MetaEntry
+	nil,                          // 83: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 84: tess.v1.SetHashRequest.StampsEntry
+	nil,                          // 85: tess.v1.DropCopiesResponse.HomesEntry
+	(*Program)(nil),              // 86: tess.v1.Program
+	(*Needs)(nil),                // 87: tess.v1.Needs
+	(*Keeping)(nil),              // 88: tess.v1.Keeping
+	(*Stored)(nil),               // 89: tess.v1.Stored
+	(*Manifest)(nil),             // 90: tess.v1.Manifest
+	(*Node)(nil),                 // 91: tess.v1.Node
+	(*Binding)(nil),              // 92: tess.v1.Binding
+	(*Directory)(nil),            // 93: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 94: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 95: tess.v1.Expiry
+	(*AttemptID)(nil),            // 96: tess.v1.AttemptID
+	(*Part)(nil),                 // 97: tess.v1.Part
+	(Outcome)(0),                 // 98: tess.v1.Outcome
+	(*Usage)(nil),                // 99: tess.v1.Usage
+	(Cause)(0),                   // 100: tess.v1.Cause
+	(*File)(nil),                 // 101: tess.v1.File
+	(*Input)(nil),                // 102: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	85,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	86,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	86,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	87,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	3,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	4,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	2,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	4,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	87,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	88,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
 	1,   // 7: tess.v1.TaskSpec.with:type_name -> tess.v1.SecondInput
 	1,   // 8: tess.v1.TaskSpec.friends:type_name -> tess.v1.SecondInput
-	70,  // 9: tess.v1.SecondInput.pairs:type_name -> tess.v1.SecondInput.PairsEntry
-	86,  // 10: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	71,  // 11: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	72,  // 12: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	88,  // 13: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	89,  // 14: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	73,  // 15: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
-	90,  // 16: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	71,  // 9: tess.v1.SecondInput.pairs:type_name -> tess.v1.SecondInput.PairsEntry
+	87,  // 10: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	72,  // 11: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	73,  // 12: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	89,  // 13: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	90,  // 14: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	74,  // 15: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
+	91,  // 16: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,   // 17: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,   // 18: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	15,  // 19: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	12,  // 20: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
 	0,   // 21: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	74,  // 22: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	91,  // 23: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	75,  // 22: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	92,  // 23: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
 	12,  // 24: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
-	86,  // 25: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	87,  // 25: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	4,   // 26: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	4,   // 27: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	75,  // 28: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	87,  // 29: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	91,  // 30: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	92,  // 31: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	93,  // 32: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	94,  // 33: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	76,  // 28: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	88,  // 29: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	92,  // 30: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	93,  // 31: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	94,  // 32: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	95,  // 33: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
 	19,  // 34: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	24,  // 35: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	90,  // 36: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	76,  // 37: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	77,  // 38: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
-	90,  // 39: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	91,  // 36: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	77,  // 37: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	78,  // 38: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
+	91,  // 39: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
 	26,  // 40: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	78,  // 41: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	79,  // 41: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	33,  // 42: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	79,  // 43: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
+	80,  // 43: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
 	25,  // 44: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	95,  // 45: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	96,  // 46: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	95,  // 47: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	97,  // 48: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	98,  // 49: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	88,  // 50: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	99,  // 51: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	96,  // 45: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	97,  // 46: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	96,  // 47: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	98,  // 48: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	99,  // 49: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	89,  // 50: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	100, // 51: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	19,  // 52: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,   // 53: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	4,   // 54: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	90,  // 55: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	91,  // 55: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	29,  // 56: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	32,  // 57: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	33,  // 58: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
 	31,  // 59: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
 	30,  // 60: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
-	86,  // 61: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	87,  // 61: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	4,   // 62: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	40,  // 63: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	43,  // 64: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	95,  // 65: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	100, // 66: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	96,  // 65: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	101, // 66: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	4,   // 67: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	100, // 68: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	80,  // 69: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	81,  // 70: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	100, // 71: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	100, // 72: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	100, // 73: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	101, // 68: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	81,  // 69: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	82,  // 70: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	101, // 71: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	101, // 72: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	101, // 73: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
 	45,  // 74: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	45,  // 75: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	82,  // 76: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	100, // 77: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	101, // 78: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	92,  // 79: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	83,  // 80: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	95,  // 81: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	95,  // 82: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	66,  // 83: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	84,  // 84: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 85: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 86: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 87: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 88: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 89: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 90: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 91: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 92: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 93: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 94: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 95: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	34,  // 96: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	36,  // 97: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	38,  // 98: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	41,  // 99: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	44,  // 100: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	48,  // 101: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	46,  // 102: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	51,  // 103: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	49,  // 104: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	53,  // 105: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	55,  // 106: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	57,  // 107: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	47,  // 108: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	59,  // 109: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	61,  // 110: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	68,  // 111: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	65,  // 112: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	63,  // 113: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 114: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 115: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 116: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 117: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 118: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 119: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 120: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 121: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 122: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 123: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 124: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	35,  // 125: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	37,  // 126: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	39,  // 127: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	42,  // 128: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	45,  // 129: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	45,  // 130: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	56,  // 131: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	52,  // 132: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	50,  // 133: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	54,  // 134: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	56,  // 135: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	58,  // 136: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	45,  // 137: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	60,  // 138: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	62,  // 139: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	69,  // 140: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	67,  // 141: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	64,  // 142: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	114, // [114:143] is the sub-list for method output_type
-	85,  // [85:114] is the sub-list for method input_type
-	85,  // [85:85] is the sub-list for extension type_name
-	85,  // [85:85] is the sub-list for extension extendee
-	0,   // [0:85] is the sub-list for field type_name
+	58,  // 75: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
+	45,  // 76: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	83,  // 77: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	101, // 78: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	102, // 79: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	93,  // 80: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	84,  // 81: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	96,  // 82: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	96,  // 83: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	67,  // 84: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	85,  // 85: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 86: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 87: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 88: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 89: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 90: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 91: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 92: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 93: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 94: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 95: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 96: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	34,  // 97: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	36,  // 98: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	38,  // 99: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	41,  // 100: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	44,  // 101: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	48,  // 102: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	46,  // 103: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	51,  // 104: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	49,  // 105: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	53,  // 106: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	55,  // 107: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	57,  // 108: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	47,  // 109: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	60,  // 110: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	62,  // 111: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	69,  // 112: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	66,  // 113: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	64,  // 114: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 115: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 116: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 117: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 118: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 119: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 120: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 121: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 122: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 123: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 124: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 125: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	35,  // 126: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	37,  // 127: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	39,  // 128: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	42,  // 129: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	45,  // 130: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	45,  // 131: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	56,  // 132: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	52,  // 133: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	50,  // 134: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	54,  // 135: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	56,  // 136: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	59,  // 137: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	45,  // 138: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	61,  // 139: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	63,  // 140: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	70,  // 141: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	68,  // 142: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	65,  // 143: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	115, // [115:144] is the sub-list for method output_type
+	86,  // [86:115] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -6320,7 +6406,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -195,7 +195,7 @@ func newDatasetShowCommand() *cobra.Command {
 		if *files {
 			return listFiles(cmd, c, args[0], *asJSON)
 		}
-		shown, err := c.Datasets.ShowDataset(cmd.Context(), &api.ShowDatasetRequest{Name: args[0]})
+		shown, err := c.Datasets.ShowDataset(cmd.Context(), &api.ShowDatasetRequest{Name: args[0], Trees: true})
 		if err != nil {
 			return err
 		}
@@ -204,6 +204,9 @@ func newDatasetShowCommand() *cobra.Command {
 		if *asJSON {
 			all := plainMessage(d)
 			all["warm_bytes"] = plainMessage(shown)["warm_bytes"]
+			if shown.GetTrees() != nil {
+				all["trees"] = plainMessage(shown.GetTrees())
+			}
 			return printJSON(cmd.OutOrStdout(), all)
 		}
 		out := newTable(cmd.OutOrStdout())
@@ -213,6 +216,9 @@ func newDatasetShowCommand() *cobra.Command {
 		if sharing := describeSharing(d); sharing != "" {
 			out.row("Access", sharing)
 		}
+		if trees := shown.GetTrees(); trees != nil {
+			out.row("Hashed", describeTrees(trees, d.GetBytes()))
+		}
 		metaRows(out, d.GetMeta())
 		out.row()
 		out.row("REGION", "WARM", "SHARE")
@@ -221,6 +227,14 @@ func newDatasetShowCommand() *cobra.Command {
 		}
 		return out.flush()
 	})
+}
+
+func describeTrees(trees *api.TreeCount, bytes int64) string {
+	text := fmt.Sprintf("%s has trees, and %s at two origins", percent(trees.GetBytes(), bytes), percent(trees.GetTwiceBytes(), bytes))
+	if len(trees.GetUnheard()) > 0 {
+		text += " (no answer from " + strings.Join(trees.GetUnheard(), ", ") + ")"
+	}
+	return text
 }
 
 func listFiles(cmd *cobra.Command, c *client.Client, dataset string, asJSON bool) error {

@@ -47,8 +47,8 @@ func newOriginCommand() *cobra.Command {
 			return usagef("say where the files are with --archive")
 		}
 		if !cmd.Flags().Changed("hash-ahead") {
-			// It keeps first reads from waiting for an origin that is lost. It is off for S3, where each byte read may be
-			// billed: turn it on where that is free. See journal/hashing-ahead.md.
+			// It spares the night a reading of every cold file whole, which more than doubles it. It is off for S3, where each byte read may be
+			// billed: turn it on where that is free. See journal/trees-by-day.md.
 			cfg.HashAhead = !strings.HasPrefix(where.Location, "s3+")
 		}
 		if err := open(); err != nil || where.Remote() { // before the join, which may wait
@@ -63,7 +63,7 @@ func newOriginCommand() *cobra.Command {
 	f.StringVar(&where.Cert, "archive-cert", "", "a `file` with an X.509 proxy, or a certificate and its key, to show the server; read again when it changes")
 	f.StringVar(&where.OAuth, "archive-oauth", "", "a YAML `file` with the token_url, client_id, client_secret, scope and audience by which to get and renew bearer tokens")
 	f.StringVar(&rucioFile, "rucio", "", "a YAML `file` with Rucio's url, an account, and the rse that this archive is, so that users can add rucio:SCOPE:NAME")
-	f.BoolVar(&cfg.HashAhead, "hash-ahead", false, "compare mirrored files that have no checksum before jobs need them, 8 at a time (default: true, except for S3)")
+	f.BoolVar(&cfg.HashAhead, "hash-ahead", false, "read each file once before jobs need it, while readers leave the archive free, to make its hash tree (default: true, except for S3)")
 	f.Var(&spool, "spool-size", "disk in --dir for copies of the files just hashed, so that the archive sends them once (default: a quarter of what is free, at most 200GB; none for a folder)")
 	f.StringVar(&cfg.AccessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent")
 	return cmd

@@ -42,12 +42,14 @@ func guards(t *testing.T) map[string]guard {
 		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"), "Copies": central("user admin"),
 		"Dispatch": central("relay"), "Stocks": central("relay"), "Warmth": central("cache"), "Custody.Ended": central("store cache"),
 		"Relay": {"r0-relay-0", auth.Relay, "pilot"}, "Handouts": {"r0-relay-0", auth.Relay, "cache"}, "Archive": {"origin-0", auth.Data, "matchmaker"},
-		"Tail": {"store-0", auth.Store, "matchmaker"}, "Tail.Look": {"store-0", auth.Store, ""}, "Tail.Fetch": {"store-0", auth.Store, ""}, // these take only the authority's pass
+		"Trees": {"origin-0", auth.Data, "matchmaker origin"},
+		"Tail":  {"store-0", auth.Store, "matchmaker"}, "Tail.Look": {"store-0", auth.Store, ""}, "Tail.Fetch": {"store-0", auth.Store, ""}, // these take only the authority's pass
 	}
 	all := map[string]guard{
 		"POST /replica/messages":        central("matchmaker"),
 		"POST /replica/v1/echo":         central("matchmaker"),
 		"GET /v1/builds/0":              {"r0-relay-0", auth.Relay, "site"},
+		"GET /v1/trees/1":               {"origin-0", auth.Data, "origin"},
 		"GET /v1/backup":                central("admin"),
 		"PUT /v1/object":                {"store-0", auth.Store, "capability"},
 		"POST /v1/object":               {"store-0", auth.Store, "capability"},

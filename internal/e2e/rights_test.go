@@ -31,9 +31,9 @@ func callsByRole() map[api.Role]string {
 		api.Role_ROLE_RELAY:  `Grid/Join Grid/Watch Dispatch/Push Dispatch/Pull Dispatch/Alive Stocks/List Stocks/Fetch Stocks/Return Releases/FindBuild`,
 		api.Role_ROLE_CACHE:  `Warmth/Tell Warmth/Orders Custody/Ended`,
 		api.Role_ROLE_STORE:  `Outputs/Whereabouts Custody/Tombstones Custody/DropCopies`,
-		api.Role_ROLE_ORIGIN: `Custody/SetHash Replicas/Compare Replicas/Vouch`,
+		api.Role_ROLE_ORIGIN: `Custody/SetHash Replicas/Compare Replicas/Vouch Replicas/Datasets Replicas/Entries`,
 		// No token that an admin issues is good for these. A login needs none, and servers sign their own for each other.
-		api.Role_ROLE_UNSPECIFIED: `Login/GetProvider Login/BeginDevice Login/PollDevice Login/Exchange Archive/List Archive/Hash Archive/HashAhead Archive/Rucio Handouts/Handed Tail/Look Tail/Fetch Tail/Follow Tail/Rebase Tail/Received`,
+		api.Role_ROLE_UNSPECIFIED: `Login/GetProvider Login/BeginDevice Login/PollDevice Login/Exchange Archive/List Archive/Hash Archive/HashAhead Archive/Rucio Trees/Look Trees/Offer Handouts/Handed Tail/Look Tail/Fetch Tail/Follow Tail/Rebase Tail/Received`,
 	}
 }
 

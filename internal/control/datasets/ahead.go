@@ -18,8 +18,7 @@ import (
 	"example.org/tess/internal/platform/crash"
 )
 
-// The first read of a file with no checksum needs every origin that has had a copy. So the leader has those reads done
-// while the origins are all up, and losing one then holds up only the files that it has not reached.
+// The leader goes through the datasets to find the copies that had no say in their files' hashes. latecomers.go compares them.
 
 const (
 	aheadTurns = 8    // files at a time
@@ -36,10 +35,9 @@ type sweep struct {
 	again time.Time // if it has passed over a file
 }
 
-// An unhashed file is one whose first read would wait for several origins, or of which some origins have never been asked.
+// An unhashed file is one with no checksum, of which some origins have never been asked.
 type unhashed struct {
 	*api.File
-	job     func(*hasher, context.Context, *sweep, unhashed)
 	index   uint64 // in its dataset
 	origins []*api.Node
 }
@@ -57,7 +55,7 @@ type hasher struct {
 	resting map[string]time.Time // origins that were away or busy, and until when they are not asked
 }
 
-// HashAhead gets hashes ahead of need until ctx, that of one leadership, ends.
+// HashAhead has latecomers' copies compared until ctx, that of one leadership, ends.
 func (svc *Service) HashAhead(ctx context.Context) {
 	h := &hasher{Service: svc, pace: rate.NewLimiter(aheadRate, aheadPage), resting: map[string]time.Time{}}
 	h.turns.SetLimit(aheadTurns)
@@ -113,7 +111,7 @@ func (h *hasher) work(ctx, round context.Context) error {
 					break
 				}
 				from = f.index + 1
-				h.turns.Go(func() error { return crash.Catch(ctx, func() error { f.job(h, ctx, s, f); return nil }) })
+				h.turns.Go(func() error { return crash.Catch(ctx, func() error { h.audit(ctx, s, f); return nil }) })
 			}
 			goOn = goOn && h.advance(s, from, end, nil)
 		}
@@ -138,7 +136,7 @@ func byUrgency(r pebble.Reader) (datasets []*catalog.Header, _ error) {
 	})
 	urgency := map[*catalog.Header]int{}
 	err = cmp.Or(err, catalog.List(r, func(d *catalog.Header) {
-		if d.GetSeal().GetSourceTask() == 0 && d.GetSeal().GetUpload() == "" {
+		if inArchive(d) {
 			datasets, urgency[d] = append(datasets, d), needed[d.Ref()]
 		}
 	}))
@@ -196,11 +194,8 @@ func (h *hasher) page(d *catalog.Header, index, end uint64) (files []unhashed, e
 			if err == nil && f.Adler32 == nil && f.GetObject() == "" && f.GetSize() > 0 {
 				var past catalog.Past
 				past, err = catalog.PastOf(r, f)
-				needed := slices.DeleteFunc(holders(origins, f), func(n *api.Node) bool { return !awaited(n, nil, slices.Contains(past.Seen, n.GetName()), false) })
-				if len(needed) > 1 && len(f.GetHash()) == 0 {
-					files = append(files, unhashed{f, (*hasher).hash, index, needed})
-				} else if unasked := h.unasked(origins, f, past); len(unasked) > 0 {
-					files = append(files, unhashed{f, (*hasher).audit, index, unasked})
+				if unasked := h.unasked(origins, f, past); len(unasked) > 0 {
+					files = append(files, unhashed{f, index, unasked})
 				}
 			}
 			index++
@@ -208,18 +203,6 @@ func (h *hasher) page(d *catalog.Header, index, end uint64) (files []unhashed, e
 		})
 	})
 	return files, err
-}
-
-// hash has one origin do a file's first read, once the others have said that their copies may be read.
-func (h *hasher) hash(ctx context.Context, s *sweep, f unhashed) {
-	for i := range f.origins {
-		origin := f.origins[(f.index+uint64(i))%uint64(len(f.origins))]
-		outcome := h.ask(ctx, origin, &api.HashAheadRequest{File: f.File, Lead: i == len(f.origins)-1})
-		if outcome != api.HashAheadResponse_OUTCOME_UNSPECIFIED {
-			h.putOff(s, f, origin, outcome)
-			return
-		}
-	}
 }
 
 func (h *hasher) putOff(s *sweep, f unhashed, origin *api.Node, outcome api.HashAheadResponse_Outcome) {

@@ -327,7 +327,7 @@ func (svc *Service) ListDatasets(ctx context.Context, _ *api.ListDatasetsRequest
 
 // ShowDataset implements api.DatasetsHandler. Only the first page says how warm it is.
 func (svc *Service) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest) (*api.ShowDatasetResponse, error) {
-	return frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (*api.ShowDatasetResponse, error) {
+	resp, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (*api.ShowDatasetResponse, error) {
 		h, err := Find(ctx, r, req.GetName())
 		if err != nil {
 			return nil, err
@@ -353,6 +353,10 @@ func (svc *Service) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest
 		resp.WarmBytes, err = svc.datasetWarmth(ctx, r, h)
 		return resp, err
 	})
+	if err == nil && req.GetTrees() {
+		resp.Trees, err = svc.countTrees(ctx, req.GetName())
+	}
+	return resp, err
 }
 
 // datasetWarmth is exact for a dataset of up to runs*length files, and otherwise scales up that many, evenly spread.

@@ -416,3 +416,30 @@ func TestAStandInHandsItsQueuedRunsBackToTheOwner(t *testing.T) {
 	reader.Wait()
 	r.wantSent(0, f)
 }
+
+func TestAnOriginIsWaitedForWhileItTellsOfSteps(t *testing.T) {
+	t.Parallel()
+	for name, hangs := range map[string]bool{"to the end": false, "and gone round when they stop": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, shortLease, 2, 1, 64<<20)
+			var mirrorAsked atomic.Bool
+			r.origins[1].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+				mirrorAsked.Store(true)
+				return r.honest(ctx, req, out)
+			})
+			r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+				began, hashing := time.Now(), (stalledAfter+1)*minOriginPatience
+				if hangs {
+					out.Awaits(func() int64 { return int64(min(time.Since(began), time.Second)) })
+					return stalls(ctx, req, out)
+				}
+				out.Awaits(func() int64 { return int64(time.Since(began)) })
+				time.Sleep(hashing)
+				return r.honest(ctx, req, out)
+			})
+			if r.read(r.from(r.origins[0], block)); mirrorAsked.Load() != hangs {
+				t.Errorf("the mirror was asked: %v", mirrorAsked.Load())
+			}
+		})
+	}
+}

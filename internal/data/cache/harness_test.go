@@ -113,7 +113,7 @@ func (r *region) honest(_ context.Context, req content.Request, out *content.Sen
 		return fmt.Errorf("no such file: %w", content.ErrUnavailable)
 	}
 	f := found.(*file)
-	offset, _ := req.Range(f.tree.Size)
+	offset, _ := req.Range(f.tree)
 	f.sent.Add(content.Bytes(f.tree.Size, req.First, req.First+req.Count))
 	return out.Send(f.tree, bytes.NewReader(f.data[offset:]))
 }

@@ -128,11 +128,7 @@ func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
 	if entry.GetObject() != "" {
 		return c.stores, c.stores.bestFirst(entry, placement.Sources(d, c.node.Region, entry.GetRegions(), entry.GetObject()), c.patience())
 	}
-	// All regions prefer the same origin for a file, so that only one has to hash it. Those that had no copy when it was added may have one now.
-	servers = content.Owners(entry.GetId(), d.Servers(api.Role_ROLE_ORIGIN, ""))
-	others := slices.DeleteFunc(slices.Clone(servers), holds(entry))
-	holders := slices.DeleteFunc(servers, func(n *api.Node) bool { return slices.Contains(others, n) })
-	return c.origins, c.origins.bestFirst(entry, append(holders, others...), c.patience())
+	return c.origins, c.origins.bestFirst(entry, content.Origins(entry, d.Servers(api.Role_ROLE_ORIGIN, "")), c.patience())
 }
 
 func (u *upstream) bestFirst(entry *api.File, servers []*api.Node, patience time.Duration) []*api.Node {
@@ -193,9 +189,7 @@ func (c *Cache) fetchTimed(ctx context.Context, u *upstream, server *api.Node, f
 
 // holds tells the servers that are expected to have a file.
 func holds(entry *api.File) func(*api.Node) bool {
-	return func(n *api.Node) bool {
-		return len(entry.GetOrigins()) == 0 || slices.Contains(entry.GetOrigins(), n.GetName())
-	}
+	return func(n *api.Node) bool { return content.Holds(n.GetName(), entry) }
 }
 
 // lastHope reports whether none of the servers after the i-th is expected to have a file.

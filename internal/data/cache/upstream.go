@@ -25,7 +25,7 @@ import (
 // further. So a run is judged by everything that its server sends this cache, counted at the
 // sockets, and these limits are in periods of the run's patience.
 const (
-	// stalledAfter is for a server that sends only heartbeats; the last that can be asked gets lastStalledAfter.
+	// stalledAfter is for a server that sends no block, and tells of no step in reading the run's file. The last that can be asked gets lastStalledAfter.
 	stalledAfter, lastStalledAfter = 3, 10
 	// cutAfter is for a connection that is silent while others to its server are not.
 	cutAfter = 4
@@ -181,7 +181,15 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 		liveness.Limit{After: stalled, Others: &server.progress, Err: errStalled},
 		liveness.Limit{After: stuckAfter * patience, Err: errStuck})
 	defer watchdog.Stop()
-	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
+	heard := f.Heard
+	f.Beat, f.Patience, f.Heard = patience/4, 2*stuckAfter*patience, func(state content.State) {
+		if state == content.Stepped {
+			watchdog.Heard()
+		}
+		if heard != nil {
+			heard(state)
+		}
+	}
 	err := f.Do(ctx, pooledConn.client, func(file content.File, b content.Block) error {
 		watchdog.Heard()
 		server.progressed()

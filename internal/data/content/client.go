@@ -43,6 +43,7 @@ type State byte
 const (
 	Working State = frameBeat
 	Stalled State = frameStall // its archive is sending nothing
+	Stepped State = frameStep  // it has read more of the file, or of those that are ahead of it
 	Ready   State = frameFile  // blocks are about to come
 )
 
@@ -55,7 +56,7 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 	defer watchdog.Stop()
 
 	beat := cmp.Or(f.Beat, f.Patience/4)
-	url := fmt.Sprintf("https://%s%s%d?from=%d&blocks=%d&beat=%d&delay=%t", f.Address, pathPrefix, f.ID, f.First, f.Count, beat.Milliseconds(), f.MayDelay)
+	url := fmt.Sprintf("https://%s%s%d?from=%d&blocks=%d&beat=%d&delay=%t&steps=true", f.Address, pathPrefix, f.ID, f.First, f.Count, beat.Milliseconds(), f.MayDelay)
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -121,7 +122,7 @@ func (f Fetch) receiveBlocks(r io.Reader, v *Verifier, buf []byte, use func(Bloc
 // readFrame skips heartbeats and reads a frame of the wanted kind into parts.
 func readFrame(r io.Reader, want byte, heard func(State), parts ...[]byte) error {
 	tag := [1]byte{frameBeat}
-	for tag[0] == frameBeat || tag[0] == frameStall {
+	for tag[0] == frameBeat || tag[0] == frameStall || tag[0] == frameStep {
 		if _, err := io.ReadFull(r, tag[:]); err != nil {
 			return unexpectedEOF(err)
 		}

@@ -3,6 +3,7 @@ package content
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -32,12 +33,14 @@ func sample(t testing.TB, size int) ([]byte, *Tree) {
 
 func blockOf(t testing.TB, data []byte, tree *Tree, i int64) Block {
 	t.Helper()
-	first := i / WideBlocks * WideBlocks
-	w, b := Wide{first, make([]byte, WideProofLen(tree.Size)), data[first*BlockSize:][:WideLen(tree.Size, first)]}, Block{}
-	if err := errors.Join(tree.reader(i+1).readProof(w.Proof, first), (&Verifier{File: tree.File}).Split(w, i, i+1, func(got Block) error { b = got; return nil })); err != nil {
+	first, end := tree.cover(i, i+1)
+	p := prover{Tree: tree}
+	p.hash(first, data[first*BlockSize:][:Bytes(tree.Size, first, end)])
+	proof, err := p.prove(i, ProofLen(tree.Size))
+	if err != nil {
 		t.Fatal(err)
 	}
-	return b
+	return Block{i, proof, data[i*BlockSize:][:BlockLen(tree.Size, i)]}
 }
 
 func TestTreeProvesEveryBlockAndNothingElse(t *testing.T) {
@@ -113,7 +116,7 @@ func fetchFrom(t *testing.T, f Fetch, h http.Handler) ([]byte, error) {
 
 func serving(data []byte, tree *Tree) func(context.Context, Request, *Sender) error {
 	return func(_ context.Context, r Request, s *Sender) error {
-		offset, length := r.Range(tree.Size)
+		offset, length := r.Range(tree)
 		return s.Send(tree, io.NewSectionReader(bytes.NewReader(data), offset, length))
 	}
 }
@@ -227,5 +230,71 @@ func TestPartsAndBlocksAgree(t *testing.T) {
 				t.Fatalf("size %d, mask %x: block %d wanted %t, covered %t", size, mask, i, wanted, covered[i])
 			}
 		}
+	}
+}
+
+func TestTreesOfSeveralPagesAndOfRelease08ProveEveryRunAndShowAllDamage(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, size := range []int{5, 2 * BlockSize, 4*BlockSize + 1, 128 * BlockSize, 128*BlockSize + 1, 517*BlockSize - 3} {
+		data, built := sample(t, size)
+		for _, stored := range [][]byte{storedOf(t, built), asRelease08Stored(data)} {
+			tree, err := ReadTree(bytes.NewReader(stored), built.File)
+			if err != nil {
+				t.Fatalf("size %d: %v", size, err)
+			}
+			for range 4 {
+				first := random.Int64N(Blocks(tree.Size))
+				count := 1 + random.Int64N(Blocks(tree.Size)-first)
+				got, err := fetchFrom(t, Fetch{File: built.File, First: first, Count: count, Patience: time.Minute}, Handler(serving(data, tree)))
+				if err != nil || !bytes.Equal(got, data[first*BlockSize:][:Bytes(tree.Size, first, first+count)]) {
+					t.Fatalf("size %d, %d blocks from %d: %v", size, count, first, err)
+				}
+			}
+			for at := 0; at < int(tree.Len()); at += 1 + random.IntN(hashSize) {
+				flipped := bytes.Clone(stored)
+				flipped[at] ^= 1
+				for _, damaged := range [][]byte{flipped, stored[:at]} {
+					if _, err := ReadTree(bytes.NewReader(damaged), built.File); !errors.Is(err, ErrCorrupt) {
+						t.Fatalf("size %d, damage at %d: %v", size, at, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+func storedOf(t *testing.T, tree *Tree) []byte {
+	var stored bytes.Buffer
+	if _, err := tree.WriteTo(&stored); err != nil {
+		t.Fatal(err)
+	}
+	return stored.Bytes()
+}
+
+// asRelease08Stored has every level from the wide blocks up to the root.
+func asRelease08Stored(data []byte) []byte {
+	size, root := int64(len(data)), blake3.Sum256(data)
+	stored := append(binary.BigEndian.AppendUint64([]byte("tesstre1"), uint64(size)), root[:]...)
+	var nodes []byte
+	for i := int64(0); i < Blocks(size); i += WideBlocks {
+		nodes = append(nodes, new(hashWide(size, i, data[i*BlockSize:][:WideLen(size, i)]))[6][:]...)
+	}
+	for level := wideLevels; len(nodes) > hashSize; level++ {
+		stored, nodes = append(stored, nodes...), appendParents(nil, nodes, size, level)
+	}
+	return append(stored, nodes...)
+}
+
+func TestAClientOfRelease08IsToldOfNoSteps(t *testing.T) {
+	w := httptest.NewRecorder()
+	mux := http.NewServeMux()
+	mux.Handle(Route, Handler(func(_ context.Context, _ Request, s *Sender) error {
+		s.Awaits(func() int64 { return time.Now().UnixNano() })
+		time.Sleep(20 * minBeat)
+		return nil
+	}))
+	mux.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, pathPrefix+"1?from=0&blocks=0&beat=1&delay=true", nil))
+	if w.Code != http.StatusOK || bytes.IndexByte(w.Body.Bytes(), frameStep) >= 0 {
+		t.Errorf("got %d %q", w.Code, w.Body)
 	}
 }

@@ -85,3 +85,22 @@ func Owners(file uint64, caches []*api.Node) []*api.Node {
 	}
 	return append(active, draining...)
 }
+
+// Holds reports whether an origin is expected to have a file.
+func Holds(origin string, entry *api.File) bool {
+	return len(entry.GetOrigins()) == 0 || slices.Contains(entry.GetOrigins(), origin)
+}
+
+// Origins ranks the origins for a file. All regions prefer the same one, so that only one has to hash it.
+// Those that had no copy when it was added come last, since they may have one now.
+func Origins(entry *api.File, origins []*api.Node) []*api.Node {
+	var holders, others []*api.Node
+	for _, n := range Owners(entry.GetId(), origins) {
+		if Holds(n.GetName(), entry) {
+			holders = append(holders, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return append(holders, others...)
+}

@@ -16,7 +16,7 @@ import (
 
 // The block protocol is one request,
 //
-//	GET /v1/blocks/{file}?from=F&blocks=N&beat=MILLISECONDS&delay=BOOL
+//	GET /v1/blocks/{file}?from=F&blocks=N&beat=MILLISECONDS&delay=BOOL&steps=BOOL
 //
 // answered by frames that each start with a tag byte. An error that comes before any
 // frame is sent as its HTTP status instead.
@@ -32,6 +32,7 @@ const (
 	frameBlock = 'B' // the proof (whole for the first block, then its fresh part) and the data
 	frameBeat  = '.' // the server is alive and has nothing yet
 	frameStall = ',' // the same, and its archive is sending nothing; only to a request with delay and no blocks
+	frameStep  = '+' // the same as frameBeat, and the reading that it waits for has gone a step further; only to a request with steps
 	frameError = 'E' // status (2 bytes), length (2 bytes), message; ends the reply
 
 	maxMessage = 2048
@@ -64,11 +65,10 @@ func (r Request) End(size int64) (int64, error) {
 	return end, nil
 }
 
-// Range returns the bytes that Sender.Send needs of a file of the given size: the wide blocks that cover the request.
-func (r Request) Range(size int64) (offset, length int64) {
-	first, count := WideSpan(r.First, r.Count)
-	offset = min(first*WideSize, size)
-	return offset, min(count*WideSize, size-offset)
+// Range returns the bytes of a file that Sender.Send needs, with that tree.
+func (r Request) Range(tree *Tree) (offset, length int64) {
+	first, end := tree.cover(r.First, r.First+r.Count)
+	return min(first*BlockSize, tree.Size), max(Bytes(tree.Size, first, end), 0)
 }
 
 // Handler serves the block protocol. serve authorises the request and then calls
@@ -87,6 +87,7 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 			return
 		}
 		s := &Sender{w: w, beat: frameBeat, req: Request{file, int64(first), int64(count), query.Get("delay") == "true", r}}
+		s.wantsSteps = query.Get("steps") == "true"
 		buf := buffers.Get().(*buffer)
 		defer buffers.Put(buf)
 		s.frames = buf[:0]
@@ -118,6 +119,10 @@ type Sender struct {
 	beat    byte
 	started bool
 	sent    int64
+
+	wantsSteps bool
+	steps      func() int64 // nil unless they are being told
+	told       int64
 }
 
 // Send answers the request from a file's tree and its bytes. data must yield the
@@ -127,21 +132,29 @@ func (s *Sender) Send(tree *Tree, data io.Reader) error {
 	if err := s.Begin(tree.File); err != nil {
 		return err
 	}
-	v, proof, buf := Verifier{File: tree.File}, make([]byte, WideProofLen(tree.Size)), buffers.Get().(*buffer)
+	v, p, buf := Verifier{File: tree.File}, prover{Tree: tree}, buffers.Get().(*buffer)
 	defer buffers.Put(buf)
-	first, end := Widen(tree.Size, s.req.First, s.end)
-	nodes := tree.reader(end)
-	for i := first; i < end; i += WideBlocks {
-		w := Wide{i, proof, buf[:WideLen(tree.Size, i)]}
-		if err := nodes.readProof(proof[:sentWideProofLen(tree.Size, first, i)], i); err != nil {
-			return err
-		}
-		if _, err := io.ReadFull(data, w.Data); err != nil {
+	first, end := tree.cover(s.req.First, s.end)
+	for i := first; i < end; {
+		next := min((i+WideBlocks)&^(WideBlocks-1), end)
+		read := buf[:Bytes(tree.Size, i, next)]
+		if _, err := io.ReadFull(data, read); err != nil {
 			return fmt.Errorf("read block %d: %w", i, unexpectedEOF(err))
 		}
-		if err := v.Split(w, s.req.First, s.end, s.Block); err != nil {
-			return err
+		p.hash(i, read)
+		for index := max(i, s.req.First); index < min(next, s.end); index++ {
+			proof, err := p.prove(index, sentProofLen(tree.Size, s.req.First, index))
+			if err != nil {
+				return err
+			}
+			b := Block{index, proof, read[(index-i)*BlockSize:][:BlockLen(tree.Size, index)]}
+			if err := v.verifyLeaf(b, Hash(p.node(0, index))); err != nil {
+				return err
+			} else if err := s.Block(b); err != nil {
+				return err
+			}
 		}
+		i = next
 	}
 	return nil
 }
@@ -203,6 +216,25 @@ func (s *Sender) Stalled(stalled bool) {
 	}
 }
 
+// Awaits says that the request waits for a reading whose steps are counted, or with nil that it no longer does.
+// The client is told whenever that count has changed, and so need not guess whether the wait will end.
+func (s *Sender) Awaits(steps func() int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.steps = nil; steps != nil && s.wantsSteps {
+		s.steps, s.told = steps, steps()
+	}
+}
+
+func (s *Sender) nextBeat() byte {
+	if before := s.told; s.steps != nil && s.beat == frameBeat {
+		if s.told = s.steps(); s.told != before {
+			return frameStep
+		}
+	}
+	return s.beat
+}
+
 // Sent is the number of the file's bytes written so far.
 func (s *Sender) Sent() int64 { return s.sent }
 
@@ -211,10 +243,6 @@ func sentProofLen(size, first, index int64) int {
 		return ProofLen(size)
 	}
 	return FreshProofLen(size, index)
-}
-
-func sentWideProofLen(size, first, index int64) int {
-	return sentProofLen(size, first, index) - innerProofLen(size)
 }
 
 func (s *Sender) write(frames []byte) error {
@@ -229,7 +257,7 @@ func (s *Sender) startBeats(every time.Duration) {
 	s.beats = time.AfterFunc(min(every, firstBeat), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.beats != nil && s.write([]byte{s.beat}) == nil && http.NewResponseController(s.w).Flush() == nil {
+		if s.beats != nil && s.write([]byte{s.nextBeat()}) == nil && http.NewResponseController(s.w).Flush() == nil {
 			s.beats.Reset(every)
 		}
 	})

@@ -8,18 +8,51 @@ import (
 	"io"
 )
 
-// A stored tree is treeMagic, the file's size, its hash, and then every level of nodes
-// from the wide blocks up to the root. It takes a thousandth of the file's size.
+// A stored tree is its format's magic, the file's size, its hash, and then some levels of nodes, from the lowest up. Blocks are level 0.
+// The levels in between are worked out for each read, a page at a time, and those below the lowest from the file's bytes.
+// So the lowest level sets both the tree's size and how much more than was asked for must be read. See journal/trees-by-day.md.
 const (
-	treeMagic  = "tesstre1"
-	treeHeader = len(treeMagic) + 8 + hashSize
+	magicLen   = 8
+	treeHeader = magicLen + 8 + hashSize
+	// A page is the 64 stored nodes below one that is pageLevels higher.
+	pageLevels = 6
+
+	lowestLevel = 1
+	// LeafSize is the unit in which a file is read to prove its blocks. A tree takes a thousandth of the file's size.
+	LeafSize = BlockSize << lowestLevel
 )
+
+type treeFormat struct {
+	magic         string
+	lowest, every int // the levels that are stored
+}
+
+func currentFormat() treeFormat { return treeFormat{"tesstre2", lowestLevel, pageLevels} }
+
+// format08 is that of release 0.8, whose origins kept trees too.
+func format08() treeFormat { return treeFormat{"tesstre1", wideLevels, 1} }
+
+// width is the number of nodes on a level.
+func width(size int64, level int) int64 { return (max(Blocks(size), 1)-1)>>level + 1 }
+
+// offset is where a stored level begins, or the tree's length for one that is as high as the root.
+func (f treeFormat) offset(size int64, level int) int64 {
+	offset := int64(treeHeader)
+	for l := f.lowest; l < min(level, depth(size)); l += f.every {
+		offset += width(size, l) * hashSize
+	}
+	return offset
+}
+
+// TreeLen is the number of bytes in the tree that BuildTree makes of a file of the given size.
+func TreeLen(size int64) int64 { return currentFormat().offset(size, maxDepth) }
 
 // Tree holds the hashes from which the proof of any block of a file is taken.
 // It is safe for concurrent use.
 type Tree struct {
 	File
-	nodes io.ReaderAt
+	format treeFormat
+	nodes  io.ReaderAt
 }
 
 // BuildTree reads exactly size bytes from r and returns their tree, held in memory.
@@ -27,32 +60,50 @@ func BuildTree(r io.Reader, size int64) (*Tree, error) {
 	if size < 0 || size > MaxFileSize {
 		return nil, fmt.Errorf("a file of %d bytes is past the limit of 64 TiB: %w", size, ErrUnavailable)
 	}
-	// The buffer grows with what was read, so a wrong size cannot claim memory.
-	stored := make([]byte, treeHeader)
-	buf := make([]byte, min(size, WideSize))
-	width := max(wideCount(size), 1)
-	for i := range width {
-		data := buf[:WideLen(size, i*WideBlocks)]
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	var lowest, scratch []byte // the first grows with what was read, so a wrong size cannot claim memory
+	for i := int64(0); i < width(size, 0); i += BatchBlocks {
+		data := buf[:Bytes(size, i, i+BatchBlocks)]
 		if _, err := io.ReadFull(r, data); err != nil {
-			return nil, fmt.Errorf("read block %d of a file of %d bytes: %w", i*WideBlocks, size, unexpectedEOF(err))
+			return nil, fmt.Errorf("read block %d of a file of %d bytes: %w", i, size, unexpectedEOF(err))
 		}
-		t := hashWide(size, i*WideBlocks, data)
-		stored = append(stored, t[len(t)-1][:]...)
+		scratch = appendLeaves(scratch[:0], size, i, data)
+		lowest = appendParents(lowest, scratch, size, 0)
 	}
-	for level := stored[treeHeader:]; width > 1; width = (width + 1) / 2 {
-		next := len(stored)
-		for ; len(level) >= 2*hashSize; level = level[2*hashSize:] {
-			h := parentHash(Hash(level), Hash(level[hashSize:]), width == 2)
-			stored = append(stored, h[:]...)
+	return currentFormat().grow(size, lowest), nil
+}
+
+// appendLeaves appends the nodes of the blocks in data, of which the first has the given index.
+func appendLeaves(nodes []byte, size, index int64, data []byte) []byte {
+	for more := true; more; index, more = index+1, len(data) > 0 {
+		n := min(len(data), BlockSize)
+		h := leafHash(size, index, data[:n])
+		nodes, data = append(nodes, h[:]...), data[n:]
+	}
+	return nodes
+}
+
+// appendParents appends the nodes above some of a level's.
+func appendParents(nodes, children []byte, size int64, level int) []byte {
+	for root := width(size, level) == 2; len(children) >= 2*hashSize; children = children[2*hashSize:] {
+		h := parentHash(Hash(children), Hash(children[hashSize:]), root)
+		nodes = append(nodes, h[:]...)
+	}
+	return append(nodes, children...) // a node without a sibling moves up unchanged
+}
+
+// grow makes the tree above a lowest level.
+func (f treeFormat) grow(size int64, nodes []byte) *Tree {
+	stored := make([]byte, treeHeader, f.offset(size, maxDepth))
+	for level := f.lowest; len(nodes) > hashSize; level++ {
+		if (level-f.lowest)%f.every == 0 {
+			stored = append(stored, nodes...)
 		}
-		stored = append(stored, level...) // a node without a sibling moves up unchanged
-		level = stored[next:]
+		nodes = appendParents(nil, nodes, size, level)
 	}
-	root := Hash(stored[len(stored)-hashSize:])
-	copy(stored, treeMagic)
-	binary.BigEndian.PutUint64(stored[len(treeMagic):], uint64(size))
-	copy(stored[len(treeMagic)+8:], root[:])
-	return &Tree{File{size, root}, bytes.NewReader(stored)}, nil
+	copy(binary.BigEndian.AppendUint64(append(stored[:0], f.magic...), uint64(size))[:treeHeader][magicLen+8:], nodes)
+	return &Tree{File{size, Hash(nodes)}, f, bytes.NewReader(stored)}
 }
 
 // OpenTree uses a tree that WriteTo stored, reading only the nodes that proofs need.
@@ -60,64 +111,106 @@ func BuildTree(r io.Reader, size int64) (*Tree, error) {
 func OpenTree(r io.ReaderAt) (*Tree, error) {
 	var head [treeHeader]byte
 	if _, err := r.ReadAt(head[:], 0); err != nil {
-		return nil, fmt.Errorf("read tree: %w: %w", err, ErrCorrupt)
+		return nil, damagedTree(err)
 	}
-	size := binary.BigEndian.Uint64(head[len(treeMagic):])
-	if string(head[:len(treeMagic)]) != treeMagic || size > MaxFileSize {
-		return nil, fmt.Errorf("tree is damaged or of an unknown version (%q, want %q): %w", head[:len(treeMagic)], treeMagic, ErrCorrupt)
+	size := binary.BigEndian.Uint64(head[magicLen:])
+	for _, f := range []treeFormat{currentFormat(), format08()} {
+		if string(head[:magicLen]) == f.magic && size <= MaxFileSize {
+			return &Tree{File{int64(size), Hash(head[magicLen+8:])}, f, r}, nil
+		}
 	}
-	return &Tree{File{int64(size), Hash(head[len(treeMagic)+8:])}, r}, nil
+	return nil, damagedTree(fmt.Errorf("it begins with %q", head[:magicLen+8]))
 }
 
-// TreeLen is the number of bytes that WriteTo writes for a file of the given size.
-func TreeLen(size int64) int64 {
-	nodes := int64(1)
-	for width := wideCount(size); width > 1; width = (width + 1) / 2 {
-		nodes += width
+// ReadTree reads all of a stored tree into memory, and returns ErrCorrupt unless it is want's and every node is right.
+func ReadTree(r io.Reader, want File) (*Tree, error) {
+	stored, err := io.ReadAll(io.LimitReader(r, max(TreeLen(want.Size), format08().offset(want.Size, maxDepth))))
+	if err != nil {
+		return nil, damagedTree(err)
 	}
-	return int64(treeHeader) + nodes*hashSize
+	t, err := OpenTree(bytes.NewReader(stored))
+	if err != nil {
+		return nil, err
+	} else if err := want.Admits(t.File); err != nil {
+		return nil, err
+	} else if int64(len(stored)) < t.Len() {
+		return nil, damagedTree(io.ErrUnexpectedEOF)
+	}
+	if lowest := stored[treeHeader:t.format.offset(t.Size, t.format.lowest+1)]; len(lowest) > 0 {
+		var right bytes.Buffer
+		if _, err := t.format.grow(t.Size, lowest).WriteTo(&right); err != nil || !bytes.HasPrefix(stored, right.Bytes()) {
+			return nil, damagedTree(errors.New("its nodes do not add up"))
+		}
+	}
+	return t, nil
 }
 
-func wideCount(size int64) int64 { return (size + WideSize - 1) / WideSize }
+func damagedTree(err error) error { return fmt.Errorf("read tree: %w: %w", err, ErrCorrupt) }
+
+// Len is the number of bytes that WriteTo writes.
+func (t *Tree) Len() int64 { return t.format.offset(t.Size, maxDepth) }
 
 // WriteTo stores the tree for OpenTree.
 func (t *Tree) WriteTo(w io.Writer) (int64, error) {
-	return io.Copy(w, io.NewSectionReader(t.nodes, 0, TreeLen(t.Size)))
+	return io.Copy(w, io.NewSectionReader(t.nodes, 0, t.Len()))
 }
 
-// treeReader reads the proofs of wide blocks in order. It reads ahead on each level, as far as the blocks before end will need.
-type treeReader struct {
+// cover rounds blocks [first, end) outwards to the nodes of the lowest stored level.
+func (t *Tree) cover(first, end int64) (int64, int64) {
+	mask := int64(1)<<t.format.lowest - 1
+	return first &^ mask, min((end+mask)&^mask, Blocks(t.Size))
+}
+
+// A prover puts together the proofs of blocks, which it is given in order.
+type prover struct {
 	*Tree
-	last   int64 // the last wide block
+	proof [MaxProofLen]byte
+	// levels has the nodes of each level that lie in the page now in use, and the index of the first.
 	levels [maxDepth]struct {
 		first int64
 		nodes []byte
 	}
 }
 
-func (t *Tree) reader(end int64) *treeReader {
-	return &treeReader{Tree: t, last: (end - 1) / WideBlocks}
+// hash takes the bytes of some whole nodes of the lowest stored level, whose blocks are to be proved next.
+func (p *prover) hash(index int64, data []byte) {
+	p.levels[0].first, p.levels[0].nodes = index, appendLeaves(p.levels[0].nodes[:0], p.Size, index, data)
+	p.climb(0, p.format.lowest)
 }
 
-// readProof fills proof with the first len(proof) bytes of the proof of the wide block that starts at block index.
-func (r *treeReader) readProof(proof []byte, index int64) error {
-	const mostAhead = 128
-	offset, width := int64(treeHeader), wideCount(r.Size)
-	for level := 0; len(proof) > 0; level, proof = level+1, proof[hashSize:] {
-		sibling, read := index/WideBlocks>>level^1, &r.levels[level]
-		if sibling < width && (sibling-read.first+1)*hashSize > int64(len(read.nodes)) {
-			read.first = sibling &^ 1
-			read.nodes = make([]byte, min((r.last>>level|1)+1-read.first, width-read.first, mostAhead)*hashSize)
-			if _, err := r.nodes.ReadAt(read.nodes, offset+read.first*hashSize); err != nil {
-				return fmt.Errorf("read tree: %w: %w", err, ErrCorrupt)
-			}
-		}
-		if clear(proof[:hashSize]); sibling < width {
-			copy(proof[:hashSize], read.nodes[(sibling-read.first)*hashSize:])
-		}
-		offset, width = offset+width*hashSize, (width+1)/2
+// climb works out the levels above one, and below end.
+func (p *prover) climb(level, end int) {
+	for ; level+1 < min(end, depth(p.Size)); level++ {
+		below, above := &p.levels[level], &p.levels[level+1]
+		above.first, above.nodes = below.first/2, appendParents(above.nodes[:0], below.nodes, p.Size, level)
+	}
+}
+
+// node returns one of a level's nodes, or nil if it is not in the page.
+func (p *prover) node(level int, index int64) []byte {
+	l := &p.levels[level]
+	if at := (index - l.first) * hashSize; at >= 0 && at < int64(len(l.nodes)) {
+		return l.nodes[at:][:hashSize]
 	}
 	return nil
+}
+
+// prove returns a block's proof, of which only the first fresh bytes differ from that of the block before.
+func (p *prover) prove(index int64, fresh int) ([]byte, error) {
+	for level := range fresh / hashSize {
+		if l := &p.levels[level]; p.node(level, index>>level) == nil { // so this is the lowest level of its page
+			l.first = index >> level &^ (1<<pageLevels - 1)
+			l.nodes = append(l.nodes[:0], make([]byte, min(1<<pageLevels, width(p.Size, level)-l.first)*hashSize)...)
+			if _, err := p.nodes.ReadAt(l.nodes, p.format.offset(p.Size, level)+l.first*hashSize); err != nil {
+				return nil, damagedTree(err)
+			}
+			p.climb(level, level+pageLevels)
+		}
+		sibling := p.proof[level*hashSize:][:hashSize]
+		clear(sibling)
+		copy(sibling, p.node(level, index>>level^1))
+	}
+	return p.proof[:ProofLen(p.Size)], nil
 }
 
 func unexpectedEOF(err error) error {

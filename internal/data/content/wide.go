@@ -4,7 +4,7 @@ import (
 	"fmt"
 )
 
-// A wide block is four blocks, or fewer at a file's end. Trees are kept only down to these, and caches of release 0.6 stored them.
+// A wide block is four blocks, or fewer at a file's end. Caches of release 0.6 stored these.
 const (
 	WideBlocks = 1 << wideLevels
 	WideSize   = WideBlocks * BlockSize

@@ -19,21 +19,23 @@ func (s *server) ahead(ctx context.Context, file *api.File, lead bool) api.HashA
 	p := t.preparing.find(key(file))
 	switch {
 	case p != nil && lead:
-	case !s.hashAhead || len(t.preparing.turns) > readers/2:
+	case !s.hashAhead || t.preparing.turns.busy():
 		return api.HashAheadResponse_OUTCOME_NOT_NOW
 	case !isOwn(file) || t.tape.Offline(ctx, file.GetPath()):
 		return api.HashAheadResponse_OUTCOME_NOT_THIS
 	case !lead || ctx.Err() != nil:
 		return api.HashAheadResponse_OUTCOME_UNSPECIFIED
 	default:
-		p = t.preparing.begin(key(file), true, func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
+		p = t.preparing.begin(key(file), forLeader, func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
 	}
 	select {
 	case <-p.done:
 	case <-time.After(hashHold):
 		return api.HashAheadResponse_OUTCOME_PENDING
 	}
-	if p.err != nil {
+	if p.borrowed { // which says nothing of this copy
+		return api.HashAheadResponse_OUTCOME_PENDING
+	} else if p.err != nil {
 		_ = t.trouble.mention(fmt.Errorf("could not hash a file ahead of need: %w", p.err))
 		return api.HashAheadResponse_OUTCOME_NOT_THIS
 	}

@@ -184,13 +184,15 @@ func hashCopy(ctx context.Context, p *preparation, source archive.Source, file *
 	}
 	p.takeTurn(size)
 	defer p.endTurn()
+	defer p.reading()()
 	adler := adler32.New()
 	tree, err := content.BuildTree(io.TeeReader(readerFunc(func(b []byte) (int, error) {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
-		defer p.heard()
-		return data.Read(b)
+		n, err := data.Read(b)
+		p.heard(n, size)
+		return n, err
 	}), adler), size)
 	return tree, adler.Sum32(), err
 }
@@ -222,7 +224,7 @@ func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, l
 	var asking sync.WaitGroup
 	first := make(chan error, 2)
 	asking.Go(func() {
-		hashes, err = t.askOrigins(ctx, file, strict, sync.OnceFunc(func() { first <- nil }))
+		hashes, err = t.askOrigins(ctx, p, file, strict, sync.OnceFunc(func() { first <- nil }))
 		first <- err
 	})
 	if strict {
@@ -244,7 +246,7 @@ func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, l
 }
 
 // askOrigins calls begun once the others are reading. It does without one that is away or stays silent, unless with strict the leader awaits it.
-func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, begun func()) (poll, error) {
+func (t *trees) askOrigins(ctx context.Context, p *preparation, file *api.File, strict bool, begun func()) (poll, error) {
 	hashes, d := poll{}, t.node.Directory()
 	if !slices.ContainsFunc(d.Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return n.GetName() != t.node.Name }) {
 		return hashes, nil
@@ -264,6 +266,7 @@ func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, beg
 			pending = pending || answer.GetPending()
 			if answer.GetPending() && !answer.GetStalled() {
 				moved = time.Now()
+				p.steps.Add(1)
 			} else if len(answer.GetHash()) > 0 {
 				hashes["origin "+origin] = answer.GetHash()
 			}

@@ -1,9 +1,8 @@
 // Package origin is the server in front of an archive.
 //
-// The first time that a file is needed, the origin reads it through, checks the
-// catalogue's size and adler32, has its hash logged, and keeps its tree and for a
-// while a copy. After that it proves every block against the tree before the block leaves, so an
-// archive that changes or lies can fail a read but cannot falsify one.
+// Each file is read through once, by day if there is time. The origin checks the catalogue's size and adler32,
+// has the file's hash logged, and keeps its tree, as does a second origin. After that it reads only what is asked for,
+// and proves every block against the tree before the block leaves. So an archive that changes or lies can fail a read but cannot falsify one.
 package origin
 
 import (
@@ -11,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -35,7 +35,7 @@ type Config struct {
 	AccessLog string           // a file to which a JSON line is appended for each run of blocks sent; empty for none
 	SpoolSize int64            // bytes of disk for copies of files that were read whole; 0 for none, or DefaultSpool
 	Rucio     *rucio.Catalogue // nil for none
-	HashAhead bool             // its files may be read for their hashes before a job needs them
+	HashAhead bool             // its files may be read for their trees before a job needs them
 }
 
 type server struct {
@@ -67,6 +67,10 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	path, listing := api.NewArchiveHandler(s, connect.WithReadMaxBytes(64<<20))
 	n.Handle(path, listing, auth.Data, api.Role_ROLE_MATCHMAKER)
+	path, lending := api.NewTreesHandler(s, connect.WithReadMaxBytes(64<<20))
+	n.Handle(path, lending, auth.Data, api.Role_ROLE_MATCHMAKER, api.Role_ROLE_ORIGIN)
+	n.Handle(treeRoute, http.HandlerFunc(s.serveTree), auth.Data, api.Role_ROLE_ORIGIN)
+	defer s.trees.peers.client.CloseIdleConnections()
 	own, archived := &mount{dir: n.Dir}, &mount{dir: cfg.Folder}
 	for _, m := range []*mount{own, archived} {
 		if m.dir != "" {
@@ -79,7 +83,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	keepRoster := func(ctx context.Context) error {
 		return archive.KeepRoster(ctx, s.archive, func() time.Duration { return n.Directory().Lease() })
 	}
-	return n.Serve(ctx, s.followEgressCap, keepRoster, func(running context.Context) error {
+	return n.Serve(ctx, s.followEgressCap, keepRoster, s.sweep, s.trees.preparing.turns.follow, func(running context.Context) error {
 		s.trees.tape.Run(running, s.trees.trouble.noteOfTape)
 		<-running.Done()
 		cancel() // hashing outlives the request that began it, but not the server
@@ -125,13 +129,17 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	if req.Count == 0 {
 		return out.Begin(tree.File)
 	}
-	data, err := s.trees.openRange(ctx, file, req)
+	turns := &s.trees.preparing.turns
+	answered := turns.count(&turns.ranges)
+	data, err := s.trees.openRange(ctx, file, req, tree)
+	answered()
 	if err != nil {
 		return err
 	}
 	defer data.Close()
 	out.Pace = func(bytes int) error { return s.egress.WaitN(ctx, bytes) }
 	err = out.Send(tree, readerFunc(func(p []byte) (int, error) {
+		defer turns.count(&turns.ranges)()
 		n, err := data.Read(p)
 		if err != nil && n == 0 {
 			s.trees.spool.drop(key(file)) // in case that is what failed
@@ -142,8 +150,7 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	s.sentBytes.WithLabelValues(region).Add(float64(out.Sent()))
 	s.accessLog.Record(region, file.GetPath(), req.First*content.BlockSize, out.Sent())
 	if errors.Is(err, content.ErrCorrupt) {
-		// The tree, the replica or only this transfer may be the bad one. Hashing again tells which.
-		s.trees.forget(file)
+		s.trees.suspect(file)
 		return fmt.Errorf("%q did not match its tree, and will be checked again: %s", file.GetPath(), err.Error())
 	}
 	return err

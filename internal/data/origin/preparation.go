@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// So many files are read at once, in the order asked for, so that the first are ready early.
-	// One that is small, or whose archive has stalled, needs no turn.
-	readers   = 64
+	// A pass needs no turn if its file is small, or its archive has stalled.
 	smallFile = 4 << 20
+	// A step of a pass is this part of its file, or largestStep. A cache goes round an origin that takes too long over one.
+	stepsInFile, largestStep = 16, 64 << 20
 	// stallAfter is the silence that shows an archive to be fetching a file from somewhere slow.
 	stallAfter = 500 * time.Millisecond
 	// briefWait is how long a request that holds a cache's link may wait.
@@ -24,14 +24,19 @@ const (
 // A preparation is a reading of a whole file that must come before any of it is sent: to hash it, or because its
 // archive is slow to answer. All who ask share it, and it outlives them.
 type preparation struct {
-	watchdog *liveness.Watchdog // runs while the archive is waited for
-	begun    atomic.Bool        // a byte has come
-	unwanted atomic.Bool        // no reader has asked for it yet, so it keeps nothing on disk and counts as no delay
-	turns    chan struct{}
+	watchdog  *liveness.Watchdog // runs while the archive is waited for
+	begun     atomic.Bool        // a byte has come
+	unwanted  atomic.Bool        // no reader has asked for it yet, so it leaves no copy in the spool and counts as no delay
+	turns     *turns
+	byDay     bool         // so its sweep holds a turn for it
+	queued    atomic.Bool  // it waits for a turn
+	steps     atomic.Int64 // that its passes have made
+	unstepped int64        // bytes since the last
 
-	done chan struct{}
-	tree *content.Tree // if one was made
-	err  error
+	done     chan struct{}
+	tree     *content.Tree // if one was made
+	err      error
+	borrowed bool // the tree is another origin's
 
 	mu      sync.Mutex
 	hasTurn bool
@@ -41,7 +46,7 @@ type preparation struct {
 
 // preparations are those under way.
 type preparations struct {
-	turns chan struct{}
+	turns turns
 
 	mu     sync.Mutex
 	byFile map[string]*preparation // by key
@@ -59,17 +64,26 @@ func (ps *preparations) find(key string) *preparation {
 
 // start returns the file's preparation, which is work unless another is under way.
 func (ps *preparations) start(key string, work func(*preparation) (*content.Tree, error)) *preparation {
-	return ps.begin(key, false, work)
+	return ps.begin(key, forReader, work)
 }
 
-func (ps *preparations) begin(key string, unwanted bool, work func(*preparation) (*content.Tree, error)) *preparation {
+// A purpose is why a preparation was begun.
+type purpose int
+
+const (
+	forReader purpose = iota
+	forLeader
+	byDay
+)
+
+func (ps *preparations) begin(key string, why purpose, work func(*preparation) (*content.Tree, error)) *preparation {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.byFile[key]; p != nil {
 		return p
 	}
-	p := &preparation{turns: ps.turns, done: make(chan struct{}), changed: make(chan struct{})}
-	p.unwanted.Store(unwanted)
+	p := &preparation{turns: &ps.turns, byDay: why == byDay, done: make(chan struct{}), changed: make(chan struct{})}
+	p.unwanted.Store(why != forReader)
 	var late, stalled bool // guarded by ps.mu
 	mark := func(flag *bool, count *int) {
 		ps.mu.Lock()
@@ -98,6 +112,7 @@ func (ps *preparations) begin(key string, unwanted bool, work func(*preparation)
 		defer close(p.done)
 		p.tree, p.err = work(p)
 		p.watchdog.Stop()
+		p.setStalled(false)
 		timer.Stop()
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
@@ -116,6 +131,8 @@ func (ps *preparations) begin(key string, unwanted bool, work func(*preparation)
 // Slow files come in runs, so while one is under way nobody waits to find out.
 func (ps *preparations) await(ctx context.Context, p *preparation, req content.Request, out *content.Sender) error {
 	p.unwanted.Store(false)
+	out.Awaits(p.progress)
+	defer out.Awaits(nil)
 	var giveUp <-chan time.Time
 	if req.MayDelay && req.Count > 0 {
 		giveUp = time.After(ps.patience())
@@ -180,11 +197,35 @@ func (p *preparation) setStalled(stalled bool) {
 	if p.stalled != stalled {
 		close(p.changed)
 		p.stalled, p.changed = stalled, make(chan struct{})
+		p.turns.change(func() {
+			if stalled {
+				p.turns.stalled++
+			} else {
+				p.turns.stalled--
+			}
+		})
 	}
 }
 
-// heard notes that the archive has answered.
-func (p *preparation) heard() {
+// progress changes with each step of the preparation, or while it waits for a turn, of those that have one.
+func (p *preparation) progress() int64 {
+	if p.queued.Load() {
+		return p.turns.steps.Load()
+	}
+	return p.steps.Load()
+}
+
+// reading counts a pass as under way, until end is called.
+func (p *preparation) reading() (end func()) { return p.turns.count(&p.turns.passes) }
+
+// heard notes that the archive has given so many bytes of a file of some size.
+func (p *preparation) heard(bytes int, size int64) {
+	p.turns.bytes.Add(int64(bytes))
+	if p.unstepped += int64(bytes); p.unstepped > min(size/stepsInFile, largestStep) {
+		p.unstepped = 0
+		p.steps.Add(1)
+		p.turns.steps.Add(1)
+	}
 	p.watchdog.Heard()
 	p.begun.Store(true)
 	p.setStalled(false)
@@ -192,12 +233,14 @@ func (p *preparation) heard() {
 
 // takeTurn waits until a file of the given size may be read. endTurn must follow.
 func (p *preparation) takeTurn(size int64) {
-	if size <= smallFile {
+	if size <= smallFile || p.byDay {
 		return
 	}
 	p.watchdog.Pause()
 	defer p.watchdog.Resume()
-	p.turns <- struct{}{}
+	p.queued.Store(true)
+	defer p.queued.Store(false)
+	p.turns.takeWanted()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.hasTurn = true
@@ -208,6 +251,6 @@ func (p *preparation) endTurn() {
 	defer p.mu.Unlock()
 	if p.hasTurn {
 		p.hasTurn = false
-		<-p.turns
+		p.turns.endWanted()
 	}
 }

@@ -36,7 +36,7 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 		if !t.hasSize(ctx, file.GetPath(), offset, length, size) {
 			return nil, t.trouble.note(fmt.Errorf("cannot read the archive: it said once that %q has %d bytes", file.GetPath(), size))
 		}
-		t.forget(file)
+		t.spool.drop(key(file))
 		return nil, t.trouble.setAside(file, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()), t.vouched(file))
 	}
 	// Some servers send their headers at once, and then look for the file.
@@ -84,6 +84,7 @@ func (t *trees) weighAbsence(file *api.File, err error) error {
 
 // readWhole passes a whole file to use.
 func (t *trees) readWhole(p *preparation, file *api.File, use func(io.Reader) error) error {
+	defer p.reading()()
 	data, err := t.read(t.life, file, 0, file.GetSize())
 	if err != nil {
 		return err
@@ -96,7 +97,7 @@ func (t *trees) readWhole(p *preparation, file *api.File, use func(io.Reader) er
 		answered := t.trouble.asking()
 		n, err := data.Read(b)
 		answered(true)
-		p.heard()
+		p.heard(n, file.GetSize())
 		t.wholeBytes.Add(float64(n))
 		return n, err
 	}))
@@ -169,8 +170,8 @@ func (t *trees) recall(p *preparation, file *api.File) error {
 }
 
 // openRange returns the bytes that a request asks for, of a file whose tree is made.
-func (t *trees) openRange(ctx context.Context, file *api.File, req content.Request) (io.ReadCloser, error) {
-	offset, length := req.Range(file.GetSize())
+func (t *trees) openRange(ctx context.Context, file *api.File, req content.Request, tree *content.Tree) (io.ReadCloser, error) {
+	offset, length := req.Range(tree)
 	if data := t.spool.open(key(file), offset, length); data != nil {
 		return data, nil
 	}

@@ -21,7 +21,7 @@ func (d dataServer) Read(context.Context, string, int64, int64) (io.ReadCloser, 
 	return io.NopCloser(bytes.NewReader(d.data)), int64(len(d.data)), nil
 }
 
-// A cluster may tell a checksum, and sends readers to its first server.
+// A cluster may tell a checksum, and sends 64 to its first server.
 type cluster struct {
 	archive.Archive
 	servers []archive.Source
@@ -50,7 +50,7 @@ func tellsAHashOnlyIfTheyAgree(t *testing.T, sum *uint32) {
 		s := &server{trees: &trees{
 			life:      t.Context(),
 			archive:   cluster{servers: []archive.Source{dataServer{data: []byte("good")}, dataServer{data: []byte(second)}}, sum: sum},
-			preparing: preparations{turns: make(chan struct{}, readers), byFile: map[string]*preparation{}},
+			preparing: preparations{byFile: map[string]*preparation{}},
 			hashings:  hashings{byRound: map[string]hashing{}},
 		}}
 		for resp := (&api.HashResponse{Pending: true}); resp.GetPending(); {

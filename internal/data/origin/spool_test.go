@@ -144,7 +144,7 @@ func TestSlowFilesHoldUpNeitherTheirCallersNorOtherFiles(t *testing.T) {
 		f.Address, f.Count, f.Patience, f.MayDelay, f.Heard = s.origin.Address, count, time.Minute, true, heard
 		return f.Do(t.Context(), s.client, func(content.File, content.Block) error { return nil })
 	}
-	for id := range uint64(readers + 1) {
+	for id := range uint64(65) {
 		if err := ask(&api.File{Id: 100 + id, Path: "slow", Size: s.entry.Size}, 1, nil); !errors.Is(err, content.ErrDelayed) {
 			t.Fatal(err)
 		}

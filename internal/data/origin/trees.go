@@ -3,12 +3,9 @@ package origin
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -27,8 +24,7 @@ import (
 // mostHashings is how often a file is hashed before an archive that keeps giving other bytes is left for later.
 const mostHashings = 2
 
-// trees keeps a file's tree only once the log has confirmed its hash. Trees are
-// not synced: a torn one fails its proofs, and is made again.
+// trees keeps a file's tree only once the log has confirmed its hash.
 type trees struct {
 	life    context.Context // of the server
 	node    *node.Node
@@ -36,6 +32,7 @@ type trees struct {
 	tape    *archive.Tape
 	custody api.CustodyClient
 	copies  api.ReplicasClient
+	peers   *peers
 	dir     string
 	trouble trouble
 
@@ -49,7 +46,8 @@ func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err er
 	t := &trees{life: life, node: n, archive: cfg.Archive, tape: archive.TapeOf(cfg.Archive), dir: filepath.Join(n.Dir, "trees"), custody: api.NewCustodyClient(n.Control, dial.MatchmakerURL)}
 	t.copies, t.hashings.byRound = api.NewReplicasClient(n.Control, dial.MatchmakerURL), map[string]hashing{}
 	t.trouble = trouble{node: n, aside: map[string]verdict{}}
-	t.preparing = preparations{turns: make(chan struct{}, readers), byFile: map[string]*preparation{}}
+	t.preparing = preparations{byFile: map[string]*preparation{}}
+	t.peers = newPeers(n)
 	if t.spool, err = openSpool(filepath.Join(n.Dir, "spool"), cfg.SpoolSize); err != nil {
 		return nil, err
 	}
@@ -59,45 +57,23 @@ func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err er
 		func() float64 { return float64(t.trouble.count()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_origin_recalling_files", Help: "Files that have been asked of the tape API, and have yet to come."},
 		func() float64 { return float64(t.tape.Recalling()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_origin_pass_turns", Help: "Files that it would read through at once, by what the archive gives."},
+		func() float64 { return float64(t.preparing.turns.limit()) })
 	return t, clearTemporary(filepath.Join(t.dir, "new"))
-}
-
-// key depends on all of an entry that never changes, so that no tree can be taken for another file's.
-// A restore may have dropped the hash that was logged for a tree, so after one the file is hashed and logged again.
-func key(file *api.File) string {
-	key := (&api.File{Id: file.GetId(), Path: file.GetPath(), Size: file.GetSize(), Adler32: file.Adler32}).Digest()
-	if file.GetRestore() != 0 {
-		key = binary.BigEndian.AppendUint32(key, file.GetRestore())
-	}
-	return string(key)
 }
 
 // isNamedBy reports whether an entry's path is meant for this origin.
 func (t *trees) isNamedBy(file *api.File) bool {
-	return len(file.GetOrigins()) == 0 || slices.Contains(file.GetOrigins(), t.node.Name)
+	return content.Holds(t.node.Name, file)
 }
 
-func (t *trees) path(file *api.File) string { return t.pathOf(key(file)) }
-
-func (t *trees) pathOf(key string) string {
-	name := hex.EncodeToString([]byte(key))
-	return filepath.Join(t.dir, name[:3], name[3:])
-}
-
-// openStored also finds a tree that is stored under the digest of its whole entry, and moves it.
-func (t *trees) openStored(file *api.File) (*os.File, error) {
-	defer t.spool.reads.Hold()()
-	path := t.path(file)
-	f, err := os.Open(path)
-	if err != nil && file.GetRestore() == 0 && os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.Rename(t.pathOf(string(file.Digest())), path) == nil {
-		return os.Open(path)
-	}
-	return f, err
-}
-
-func (t *trees) forget(file *api.File) {
-	_ = os.Remove(t.path(file))
+// suspect follows a block that did not match its tree. The tree, the replica or only that transfer may be the bad one.
+// The tree can be checked by itself, and hashing again tells the other two apart.
+func (t *trees) suspect(file *api.File) {
 	t.spool.drop(key(file))
+	if !t.dropIfDamaged(file) && t.trouble.standing(file) == nil {
+		t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
+	}
 }
 
 // open returns the file's tree, once the file is prepared.
@@ -110,19 +86,30 @@ func (t *trees) open(ctx context.Context, file *api.File, req content.Request, o
 				return p.tree, io.NopCloser(nil), nil
 			}
 		}
-		if f, err := t.openStored(file); err == nil {
-			tree, err := content.OpenTree(t.spool.reads.ReaderAt(f))
-			// With no hash in the entry, nothing would notice a damaged one here but the proofs.
-			if hash := content.HashFrom(file.GetHash()); err == nil && tree.Size == file.GetSize() && (hash.IsZero() || hash == tree.Hash) {
-				return tree, f, nil
-			}
-			_ = f.Close()
-		}
 		if err := t.trouble.standing(file); err != nil {
 			return nil, nil, err
 		}
-		p = t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
+		prepare := t.make // a replica that has been set aside must be read whole to be cleared
+		if !t.trouble.doubts(file) {
+			if tree, closer := t.stored(file); tree != nil {
+				return tree, closer, nil
+			}
+			prepare = t.borrowOrMake
+		}
+		p = t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return prepare(p, file) })
 	}
+}
+
+func (t *trees) borrowOrMake(p *preparation, file *api.File) (*content.Tree, error) {
+	p.watchdog.Pause()
+	tree, _ := t.peers.borrow(t.life, file, false)
+	p.watchdog.Resume()
+	if tree == nil {
+		return t.make(p, file)
+	}
+	p.borrowed = true
+	t.keep(file, tree)
+	return tree, nil
 }
 
 // make believes a reading that has the logged hash, the catalogue's or the archive's adler32, or another copy's hash, and any other
@@ -186,16 +173,12 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 		switch {
 		case err != nil:
 			return nil, err
-		case good && p.unwanted.Load():
-			t.trouble.acquit(file)
-			return r.tree, nil
 		case repeated && p.unwanted.Load() && len(file.GetHash()) == 0: // a mirror may yet catch up before the file is needed
 			return nil, fmt.Errorf("%q %s", file.GetPath(), fault)
 		case good:
 			t.trouble.acquit(file)
-			if err := t.save(file, r.tree); err != nil {
-				_ = t.trouble.note(fmt.Errorf("cannot keep trees, so it hashes a file for every read: %w", err))
-			}
+			t.keep(file, r.tree)
+			go t.peers.offer(t.life, file)
 			return r.tree, nil
 		case repeated:
 			return nil, t.trouble.setAside(file, fault, file.Adler32 == nil || t.vouched(file))
@@ -329,17 +312,4 @@ func (t *trees) judge(p *preparation, file *api.File, listed archive.Entry, tree
 	listed.Stamp = ^listed.Stamp
 	_, err = ask(t, p, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: logged.GetHash(), Stamps: stamps(t.node.Name, listed)})
 	return fault + " (to take it as it is now, add it to a dataset again)", err
-}
-
-func (t *trees) save(file *api.File, tree *content.Tree) error {
-	f, err := os.CreateTemp(filepath.Join(t.dir, "new"), "")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = tree.WriteTo(f)
-	if err := errors.Join(err, f.Close(), os.MkdirAll(filepath.Dir(t.path(file)), 0o700)); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), t.path(file))
 }

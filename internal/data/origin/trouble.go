@@ -79,6 +79,14 @@ func (t *trouble) standing(file *api.File) error {
 	return nil
 }
 
+// doubts reports whether a replica has been set aside, and not found good since.
+func (t *trouble) doubts(file *api.File) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, ok := t.aside[key(file)]
+	return ok
+}
+
 func (t *trouble) acquit(file *api.File) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -90,7 +90,7 @@ func (s *server) sendMember(m member, req content.Request, out *content.Sender) 
 		return err
 	}
 	defer object.Close()
-	offset, length := req.Range(m.tree.Size)
+	offset, length := req.Range(m.tree)
 	err = out.Send(m.tree, io.NewSectionReader(object, m.offset+offset, length))
 	if errors.Is(err, content.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return s.verifyAfter(m.object, err)

@@ -65,7 +65,7 @@ func (h shelf) sendRecalled(ctx context.Context, file *api.File, req content.Req
 		return err
 	}
 	defer object.Close()
-	offset, length := req.Range(m.tree.Size)
+	offset, length := req.Range(m.tree)
 	return out.Send(m.tree, io.NewSectionReader(object, m.offset+offset, length))
 }
 
