@@ -14,14 +14,13 @@ import (
 // A cache holds the files of its region that it owns, and evicts them whole.
 type cache struct {
 	server
-	region    *region
-	up        bool // in the grid, and not only running
-	serving   *pipe
-	standings map[*origin]*standing
-	size      int64
-	used      float64
-	disk      []*replica                     // what it had when it stopped
-	byRank    [schedule.Pinned + 1]list.List // least recently used first
+	region  *region
+	up      bool // in the grid, and not only running
+	serving *pipe
+	size    int64
+	used    float64
+	disk    []*replica                     // what it had when it stopped
+	byRank  [schedule.Pinned + 1]list.List // least recently used first
 }
 
 func (c *cache) room() int64 { return blockstore.Room(c.size, 0) }

@@ -16,9 +16,10 @@ type origin struct {
 }
 
 type file struct {
-	size   int64
-	origin *origin
-	copies *replica // the first, of any region
+	size    int64
+	origin  *origin
+	copies  *replica // the first, of any region
+	hasTree bool
 }
 
 // source is the origin that sends a file now, or nil. Caches choose among mirrors by the file's id.
@@ -83,10 +84,7 @@ type transfer struct {
 	selections []uint64 // that it was ordered for
 	from       *region  // nil is the origin
 	credit     float64  // bytes that have come toward the next part
-	// Where archives are limited:
-	origin *origin // that it has asked
-	second bool    // that is in the place of one that stalled
-	wait   *wait
+	pass       *pass    // that it has waited for
 }
 
 func (w *world) loadData() {
@@ -111,7 +109,7 @@ func (w *world) loadData() {
 			files: w.files, ranks: map[int32]schedule.Rank{}, seen: map[int32]holding{},
 		}
 		for _, n := range r.CacheNodes {
-			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(n.ServeBytesPerS), standings: map[*origin]*standing{}}
+			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(n.ServeBytesPerS)}
 			reg.caches = append(reg.caches, w.caches[n.Name])
 		}
 		w.regions, w.byName[r.Name] = append(w.regions, reg), reg
@@ -137,10 +135,9 @@ func (w *world) warmCaches() {
 	for _, warm := range w.Warm {
 		id := w.archive.Index(warm.File)
 		w.store(w.byName[warm.Region], id, portion{parts: schedule.Whole})
-		if w.limited && w.source(id).reader != nil { // which once sent it
-			w.source(id).hashed[id] = true
-		}
+		w.files[id].hasTree = true // since it was once sent
 	}
+	w.passTheDay()
 	for i, r := range w.regions {
 		for _, c := range r.caches {
 			w.vacate(c)
@@ -201,7 +198,7 @@ func (w *world) flow() {
 		w.sched.SetTraffic(r.up[0].name, traffic)
 	}
 	for _, o := range w.Origins {
-		w.origins[o.Name].runPasses(w.step)
+		w.runPasses(w.origins[o.Name])
 	}
 	for _, p := range w.pipes {
 		p.run(min(p.rate*w.step, p.most(w.step)))
@@ -235,10 +232,10 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 		}
 		if t.parts == 0 {
 			w.selections.filled(c, t)
-		} else if wt := w.awaitPass(r, t); wt != nil && queue == &r.demand {
-			wt.miss = new(*t)
+		} else if p := w.awaitPass(t); p != nil && queue == &r.demand {
+			p.misses = append(p.misses, miss{*t, r})
 			t.parts = 0
-		} else if wt != nil {
+		} else if p != nil {
 			i++
 			continue
 		}
@@ -267,7 +264,7 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 
 // send moves as much of a transfer as the budget and its source allow.
 func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done bool) {
-	f, held, lender, origin := &w.files[t.file], &holding{}, w.lender(t), w.sender(r, t)
+	f, held, lender, origin := &w.files[t.file], &holding{}, w.lender(t), w.source(t.file)
 	if c := r.copyOf(t.file); c != nil {
 		held = &c.held
 	}
@@ -282,9 +279,7 @@ func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done
 	}
 	sent = max(0, min(budget, *egress, w.blocks.lacking(f, held, t.portion)-t.credit))
 	if lender == nil && w.limited {
-		if sent = w.ranges(origin.reader, t.file, sent); sent > 0 {
-			r.owner(uint64(t.file)).standingOf(origin).heard = w.now
-		}
+		sent = w.ranges(origin.reader, t, sent)
 	}
 	*egress, t.credit = *egress-sent, t.credit+sent
 	if lender == nil {

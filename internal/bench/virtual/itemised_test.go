@@ -15,7 +15,7 @@ import (
 func TestTheModelChargesForWhatRealProcessesPay(t *testing.T) {
 	t.Parallel()
 	quarter := func(s *night) {
-		s.Origins[0].ArchiveBytesPerS, s.ArchiveAgeS, s.Jobs = 4e6, 288, s.Jobs[:40] // which all fit in the spool
+		s.Origins[0].ArchiveBytesPerS, s.Jobs, s.Files = 4e6, s.Jobs[:40], s.Files[:40] // which all fit in the spool
 		eachJob(s, func(j *scenario.Job) { j.Fraction = 0.25 })
 	}
 	sitesLinks := func(s *night) {
@@ -48,13 +48,16 @@ func TestTheModelChargesForWhatRealProcessesPay(t *testing.T) {
 		finishS, deliverS float64
 	}{
 		"whole files, for a quarter of each": {change: quarter, Options: Options{Policy: schedule.Blind}, finishS: 100},
-		"the same with trees made by day":    {change: quarter, Options: Options{Policy: schedule.Blind, Product: Product{TreesByDay: true}}, finishS: 25},
-		"64 passes at a time": {change: func(s *night) {
+		"the same with trees made by day":    {change: func(s *night) { quarter(s); s.ArchiveAgeS = 110 }, Options: Options{Policy: schedule.Blind}, finishS: 25},
+		// Day work begins eight of the other twenty, and leaves no copy of those.
+		"and after half of the day that they need": {change: func(s *night) { quarter(s); s.ArchiveAgeS = 53 }, Options: Options{Policy: schedule.Blind}, finishS: 12.5 + 50 + 5},
+		// The turns take 8 s to grow from 8 to 200.
+		"as many passes at a time as the archive takes": {change: func(s *night) {
 			s.Origins[0].FileBytesPerS = 5e5
 			for i := range s.Pilots {
 				s.Pilots[i].Slots, s.Pilots[i].MemoryMB = 20, 20
 			}
-		}, Options: Options{Policy: schedule.Blind}, finishS: 4 * 20},
+		}, Options: Options{Policy: schedule.Blind}, finishS: 8 + 20 + 2},
 		"a pass that dies with its origin": {change: func(s *night) {
 			s.Origins[0].FileBytesPerS, s.Jobs = 5e5, s.Jobs[:10]
 			happen(s, 15, scenario.Kill, scenario.KindOrigin, "o", 0, 0)
@@ -96,15 +99,14 @@ func TestTheModelChargesForWhatRealProcessesPay(t *testing.T) {
 	}
 }
 
-func TestAPassThatOutlastsACachesPatienceIsBegunAtTheMirrorToo(t *testing.T) {
+func TestALongPassIsNotBegunAtTheMirrorToo(t *testing.T) {
 	t.Parallel()
-	for passS, want := range map[float64]int{8: 10, 10: 20} {
-		s, most := ample(), 0
-		s.Origins[0].FileBytesPerS, s.Origins[1].FileBytesPerS, s.Origins[1].Mirrors, s.Jobs = 1e7/passS, 1e7/passS, []string{"o"}, s.Jobs[:10]
-		play(t, s, Options{Policy: schedule.Blind, oracle: func(w *world) { most = max(most, len(w.origins["o"].passOf)+len(w.origins["m"].passOf)) }})
-		if most != want {
-			t.Errorf("ten files with passes of %.0f s had %d under way", passS, most)
-		}
+	s := ample()
+	s.Origins[0].FileBytesPerS, s.Origins[1].FileBytesPerS, s.Origins[1].Mirrors, s.Jobs, s.Files = 1e5, 1e5, []string{"o"}, s.Jobs[:10], s.Files[:10]
+	var read float64
+	play(t, s, Options{Policy: schedule.Blind, oracle: func(w *world) { read = w.origins["o"].pipe.carried + w.origins["m"].pipe.carried }})
+	if read < 0.99e8 || read > 1.01e8 {
+		t.Errorf("ten files of 10 MB with passes of 100 s cost the archives %.0f bytes", read)
 	}
 }
 
@@ -161,7 +163,7 @@ func TestNoRealNightBeatsItsBoundWhateverIsBuilt(t *testing.T) {
 			}
 			play(t, s, Options{})
 			eachJob(s, func(j *scenario.Job) { j.EstimateS = j.ComputeS })
-			play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1, TreesByDay: true, AutoSave: true}, oracle: foresee()})
+			play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1, AutoSave: true}, oracle: foresee()})
 		})
 	}
 }

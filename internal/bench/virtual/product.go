@@ -21,8 +21,6 @@ import (
 type Product struct {
 	// BlockBytes is the unit in which columns are fetched and served, in place of content.BlockSize.
 	BlockBytes int64
-	// TreesByDay spares a file its first pass once it has been in the catalogue for half a day. See journal/real-night.md.
-	TreesByDay bool
 	// AutoSave saves the memory of the jobs that allow it and have no GPU, every half hour and on notice. See journal/real-night.md.
 	AutoSave bool
 }
