@@ -2984,7 +2984,7 @@ type Resume struct {
 	DoubtS         float64                `protobuf:"fixed64,432,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                       // with ran_on: a lead within one step counts only beyond this, since its machine may have been slower
 	RanOn          bool                   `protobuf:"varint,431,opt,name=ran_on,json=ranOn,proto3" json:"ran_on,omitempty"`                           // it may have run on after it was given up, and saved more than the attempts after it
 	ForkCapability string                 `protobuf:"bytes,430,opt,name=fork_capability,json=forkCapability,proto3" json:"fork_capability,omitempty"` // set for a racer's saves, which are filed apart
-	Sealed         bool                   `protobuf:"varint,940,opt,name=sealed,proto3" json:"sealed,omitempty"`                                      // all that may have saved there sealed their saves, so any other is false
+	SealedWith     []byte                 `protobuf:"bytes,940,opt,name=sealed_with,json=sealedWith,proto3" json:"sealed_with,omitempty"`             // Binding.save_key, if all the attempts that may have saved there seal their saves, so that any other is false
 	WaitedS        float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`                      // in the first of a list: how long earlier attempts may have waited for the last save
 	Heard          []string               `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`                                           // in the first of a list: addresses of servers that are up. If it may lie with one that the pilot cannot reach, the job is given back.
 	unknownFields  protoimpl.UnknownFields
@@ -3084,11 +3084,11 @@ func (x *Resume) GetForkCapability() string {
 	return ""
 }
 
-func (x *Resume) GetSealed() bool {
+func (x *Resume) GetSealedWith() []byte {
 	if x != nil {
-		return x.Sealed
+		return x.SealedWith
 	}
-	return false
+	return nil
 }
 
 func (x *Resume) GetWaitedS() float64 {
@@ -4043,7 +4043,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"other_path\x18\x05 \x01(\tR\totherPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd2\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdb\x02\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
@@ -4053,8 +4053,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\ahandout\x18/ \x01(\x06R\ahandout\x12\x18\n" +
 	"\adoubt_s\x18\xb0\x03 \x01(\x01R\x06doubtS\x12\x16\n" +
 	"\x06ran_on\x18\xaf\x03 \x01(\bR\x05ranOn\x12(\n" +
-	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\x17\n" +
-	"\x06sealed\x18\xac\a \x01(\bR\x06sealed\x12\x19\n" +
+	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12 \n" +
+	"\vsealed_with\x18\xac\a \x01(\fR\n" +
+	"sealedWith\x12\x19\n" +
 	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\x12\x14\n" +
 	"\x05heard\x18\a \x03(\tR\x05heard\"\x7f\n" +
 	"\vPushRequest\x12#\n" +

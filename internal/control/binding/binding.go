@@ -26,6 +26,8 @@ const maxResumes = 16
 type Builder struct {
 	// Nodes, if set, says which servers the leader hears.
 	Nodes func() []*api.NodeState
+	// Secret, if set, is what the keys of saves are made from. It must outlast rotations and restores, as saves do.
+	Secret []byte
 
 	r         pebble.Reader
 	keys      *auth.Keyring
@@ -119,6 +121,7 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 			r.Oldest = oldest
 		}
 		b.addFork(binding, piece, earlier, oldest)
+		b.addSeals(binding, piece, stock)
 	}
 	return binding, nil
 }

@@ -218,7 +218,7 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 			builder := builders[a.session.GetId()]
 			if builder == nil && len(a.bind)+len(a.response.GetStop()) > 0 {
 				builder = binding.NewBuilder(db, s.cfg.Node.Keys.For(a.session), s.cfg.Node.Directory())
-				builder.Nodes = nodes
+				builder.Nodes, builder.Secret = nodes, s.secret()
 				builders[a.session.GetId()] = builder
 			}
 			if stop := a.response.GetStop(); len(stop) > 0 && s.cfg.Known(queue.Ruled) {
@@ -246,6 +246,14 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 		return nil
 	})
 	return out, err
+}
+
+// secret is nil while a leader of release 0.8 could follow, which knows nothing of sealed saves.
+func (s *Service) secret() []byte {
+	if s.cfg.Secret == nil || !s.cfg.Known(queue.Ruled) {
+		return nil
+	}
+	return s.cfg.Secret()
 }
 
 // hold bounds the time for which a caller asks to wait.

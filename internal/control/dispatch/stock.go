@@ -131,6 +131,7 @@ func (s stocks) Fetch(ctx context.Context, req *api.Stock) (*api.Tickets, error)
 		}
 		if builder == nil {
 			builder = binding.NewBuilder(db, s.cfg.Node.Keys.For(auth.Caller(ctx)), s.cfg.Node.Directory())
+			builder.Secret = s.secret()
 		}
 		t := &api.Ticket{
 			Id: wireID(stocked.ID), Needs: &api.Needs{TimeS: stocked.Time, Tags: stocked.Tags},

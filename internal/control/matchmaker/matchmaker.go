@@ -106,7 +106,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	kept := &copies{auditor: auditor, directory: auditor.directory, stalled: tail.Unkept, registry: m.registry.State}
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
-	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept})
+	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept,
+		Secret: func() []byte { return m.registry.State().GetCaKey() }})
 	dispatcher.Mount(handle)
 	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })
 	large := func() bool { return dispatcher.Attempts() >= manyAttempts }

@@ -285,7 +285,7 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	case !old.GetRetained():
 		s.tombstone(api.AttemptObject(a.GetId()))
 	}
-	run := &Run{Attempt: a, Incarnation: old.GetIncarnation(), Resources: old.GetResources(), Token: old.GetToken(), Personal: old.GetPersonal()}
+	run := &Run{Attempt: a, Incarnation: old.GetIncarnation(), Resources: old.GetResources(), Token: old.GetToken(), Personal: old.GetPersonal(), Seals: old.GetSeals()}
 	h.Runs[i] = run
 	piece := a.GetId().GetPiece()
 	counts := h.counts(piece)

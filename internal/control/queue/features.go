@@ -28,7 +28,7 @@ func (q *Queue) Needed() uint32 {
 func (c *Command) past08() bool {
 	return c.GetVersion() == formatPast08 || c.GetControl().GetSalvages() || c.GetSalvaged() != nil ||
 		c.GetSubmit().GetInfo().GetSpec().ListsFriends() || c.GetSubmit().GetInfo().GetSpec().GetFinalExit() != 0 ||
-		c.GetSubmit().GetInfo().GetSpec().GetNoJobNumber() || slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetStay().GetLogs() != nil }) ||
+		c.GetSubmit().GetInfo().GetSpec().GetNoJobNumber() || slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetStay().GetLogs() != nil || op.GetBind().GetSeals() }) ||
 		c.GetSubmit().GetInfo().GetSpec().GetProgram().GetSeedsPerFile() > 0 || c.GetSubmit().GetSeal().GetSeedsKey() != 0 || c.GetStart().GetSeal().GetSeedsKey() != 0 || c.GetRestored().GetSkipsSeeds()
 }
 

@@ -1838,6 +1838,7 @@ type Run struct {
 	ToldS         float64                `protobuf:"fixed64,7,opt,name=told_s,json=toldS,proto3" json:"told_s,omitempty"`    // the most of its job that its pilot has said was saved, after the attempt had been ended here
 	Token         string                 `protobuf:"bytes,310,opt,name=token,proto3" json:"token,omitempty"`                 // the id of the site's token that its pilot came with
 	Personal      bool                   `protobuf:"varint,311,opt,name=personal,proto3" json:"personal,omitempty"`          // that token serves only this user
+	Seals         bool                   `protobuf:"varint,940,opt,name=seals,proto3" json:"seals,omitempty"`                // its pilot is given a key for its saves, and uses it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1924,6 +1925,13 @@ func (x *Run) GetToken() string {
 func (x *Run) GetPersonal() bool {
 	if x != nil {
 		return x.Personal
+	}
+	return false
+}
+
+func (x *Run) GetSeals() bool {
+	if x != nil {
+		return x.Seals
 	}
 	return false
 }
@@ -5779,7 +5787,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04logs\x18\xa2\a \x01(\v2\x0f.tess.v1.StoredR\x04logs\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
-	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\x8b\x02\n" +
+	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xa2\x02\n" +
 	"\x03Run\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.tess.v1.AttemptR\aattempt\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
@@ -5788,7 +5796,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\asaved_s\x18\x06 \x01(\x01R\x06savedS\x12\x15\n" +
 	"\x06told_s\x18\a \x01(\x01R\x05toldS\x12\x15\n" +
 	"\x05token\x18\xb6\x02 \x01(\tR\x05token\x12\x1b\n" +
-	"\bpersonal\x18\xb7\x02 \x01(\bR\bpersonalJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
+	"\bpersonal\x18\xb7\x02 \x01(\bR\bpersonal\x12\x15\n" +
+	"\x05seals\x18\xac\a \x01(\bR\x05sealsJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
 	"\x06Submit\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.tess.queue.v1.InfoR\x04info\x12\x14\n" +
 	"\x05draft\x18\x02 \x01(\x04R\x05draft\x12)\n" +

@@ -120,7 +120,7 @@ func (s *step) restored(c *Restored) {
 			h := s.history(t, job)
 			for i, run := range h.GetRuns() {
 				if run.Live() {
-					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Retained: true}
+					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Retained: true, Seals: run.GetSeals()}
 					if s.startsAnew(t, job, h) { // any other may go on from the saves of forgotten sites, and so is never reused
 						h.Runs[i].Token, h.Runs[i].Personal = run.GetToken(), run.GetPersonal()
 					}

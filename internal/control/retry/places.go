@@ -55,6 +55,9 @@ func (p *Past) Steer(u *spec.Job) {
 		u.Starved = u.Starved || CauseOf(a) == api.Cause_CAUSE_STARVED
 	}
 	u.Avoid, u.Missed = append(u.Avoid, misses...), len(misses)
+	if p.SaveNeeds() == api.RuledTag && !slices.Contains(u.Needs.Tags, api.RuledTag) {
+		u.Needs.Tags = append(slices.Clip(u.Needs.Tags), api.RuledTag)
+	}
 	if n := len(p.Own); n > 0 && p.Own[n-1].GetUsage().GetUnsaved() != "" {
 		u.Saves = false // it went on with no saves kept, and may again
 	}

@@ -197,6 +197,9 @@ func (l *Ledger) bind(t *api.Ticket, region string, post Post) (*api.Binding, er
 			Attempt: s.id().GetAttempt(), Handout: s.id().GetHandout(), Serial: u.GetSaveSerial(), SavedS: u.GetSavedS(),
 			Caches: post.Directory.Servers(api.Role_ROLE_CACHE, region),
 		})
+		if u.GetSeals() {
+			b.Resume[len(b.Resume)-1].SealedWith = b.GetSaveKey()
+		}
 	}
 	return b, nil
 }

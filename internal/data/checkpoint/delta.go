@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"time"
 
 	"example.org/tess/internal/data/parcel"
@@ -17,7 +16,7 @@ import (
 
 // Each checkpoint holds all of a job's progress, so most of a large one is in the last already.
 // The client shows the cache the new manifest, and then sends only the files that it lacks.
-// The cache still builds and verifies a whole parcel, so no checkpoint depends on another.
+// The cache writes only those too: see savefile.go.
 
 // Below this size, asking costs more than sending.
 const leastDelta = 256 << 10
@@ -64,32 +63,43 @@ func sendDelta(ctx context.Context, via *liveness.Client, req liveness.Request, 
 
 // base is an earlier save, open for reading.
 type base struct {
-	*os.File
-	files map[parcel.Hash]parcel.File
+	*opened
+	Version
+	members map[identity]int
+}
+
+// identity is what makes two members the same.
+type identity struct {
+	hash parcel.Hash
+	size int64
 }
 
 func (v *saveDir) openBase(j job, version Version) (*base, error) {
 	f, err := v.open(j, version)
 	if err != nil {
 		return nil, err
+	} else if f.manifest == nil {
+		return nil, errors.Join(parcel.ErrCorrupt, f.Close())
 	}
-	m, err := parcel.ReadManifest(f, version.Hash)
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	b := &base{f, make(map[parcel.Hash]parcel.File, len(m.Files))}
-	for _, file := range m.Files {
-		b.files[file.Hash] = file
+	b := &base{f, version, make(map[identity]int, len(f.manifest.Files))}
+	for i, file := range f.manifest.Files {
+		b.members[identity{file.Hash, file.Size}] = i
 	}
 	return b, nil
+}
+
+// member finds the base's member that has the bytes of f.
+func (b *base) member(f parcel.File) (index int, has bool) {
+	index, has = b.members[identity{f.Hash, f.Size}]
+	return index, has
 }
 
 // fill returns the bytes of all m's files, given those of the ones that the base lacks.
 func (b *base) fill(m *parcel.Manifest, rest io.Reader) io.Reader {
 	parts := make([]io.Reader, len(m.Files))
 	for i, f := range m.Files {
-		if old, ok := b.files[f.Hash]; ok {
-			parts[i] = io.NewSectionReader(b, old.Offset, old.Size)
+		if old, has := b.member(f); has {
+			parts[i] = io.NewSectionReader(b.file, b.places[old], f.Size)
 		} else {
 			parts[i] = io.LimitReader(rest, f.Size)
 		}
@@ -116,29 +126,29 @@ func (s *service) compare(w http.ResponseWriter, r *http.Request, j job, _ uint3
 	}
 	defer b.Close()
 	for i, f := range m.Files {
-		_, o.Has[i] = b.files[f.Hash]
+		_, o.Has[i] = b.member(f)
 	}
 	_ = json.NewEncoder(w).Encode(o) // fails only if the caller has gone
 }
 
 // receive keeps a save whose body may leave out the files of the base that its request names.
 func (s *service) receive(r *http.Request, heart *liveness.Heartbeat, j job, v Version) error {
-	var files io.Reader = r.Body
-	m, err := parcel.ReadManifest(files, v.Hash)
+	m, err := parcel.ReadManifest(r.Body, v.Hash)
 	if err != nil {
 		return err
 	}
-	if named := r.URL.Query().Get("base"); named != "" {
-		var version Version
-		if err := json.Unmarshal([]byte(named), &version); err != nil {
-			return err
-		}
-		b, err := s.saveDir.openBase(j, version)
-		if err != nil {
-			return err
-		}
-		defer b.Close()
-		files = b.fill(m, files)
+	stale, named := time.Now().Add(-keptLeases*s.node.Directory().Lease()), r.URL.Query().Get("base")
+	if named == "" {
+		return s.saveDir.put(j, v, m, heart.Watch(r.Body), stale)
 	}
-	return s.saveDir.put(j, v, m, heart.Watch(files), time.Now().Add(-keptLeases*s.node.Directory().Lease()))
+	var version Version
+	if err := json.Unmarshal([]byte(named), &version); err != nil {
+		return err
+	}
+	b, err := s.saveDir.openBase(j, version)
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	return s.saveDir.putOn(b, j, v, m, r.Body, heart.Watch, stale)
 }

@@ -202,10 +202,18 @@ func (v *saveDir) unlock() {
 func (v *saveDir) find(j job, version Version) (_ saved, ok bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, s := range v.jobs[j] {
-		if s.Version == version {
-			return *s, true
-		}
+	if s := v.entry(j, version); s != nil {
+		return *s, true
 	}
 	return saved{}, false
+}
+
+// entry needs v.mu.
+func (v *saveDir) entry(j job, version Version) *saved {
+	for _, s := range v.jobs[j] {
+		if s.Version == version {
+			return s
+		}
+	}
+	return nil
 }

@@ -219,5 +219,9 @@ func (l *loader) manifest(ctx context.Context, o offer, patience time.Duration) 
 		return nil, err
 	}
 	defer body.Close()
-	return parcel.ReadManifest(body, o.Hash)
+	m, err := parcel.ReadManifest(body, o.Hash)
+	if err != nil {
+		return nil, err
+	}
+	return m, l.checkSeal(o.Version, m)
 }

@@ -208,11 +208,7 @@ func (sh shelf) upload(ctx context.Context, client *liveness.Client, req livenes
 		return err
 	}
 	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return err
-	}
-	req.Method, req.Body, req.Size = http.MethodPut, io.NopCloser(f), info.Size()
+	req.Method, req.Body, req.Size = http.MethodPut, io.NopCloser(f), f.Size()
 	_, err = client.Fetch(ctx, req, patience)
 	return err
 }

@@ -178,11 +178,12 @@ func (l *loader) fetchLatest(ctx context.Context, o offer, dir string) (offer, *
 
 func (l *loader) fetch(ctx context.Context, o offer, dir string) (*parcel.Manifest, error) {
 	// Later tries wait longer, in case the checkpoint is behind a slow link.
-	return unpack(ctx, o.via, liveness.Request{Address: o.address, Path: o.path(l.id), Token: l.capability}, o.Hash, dir, l.patience()<<(2*l.tried[o]))
+	return unpack(ctx, o.via, liveness.Request{Address: o.address, Path: o.path(l.id), Token: l.capability}, o.Hash, dir, l.patience()<<(2*l.tried[o]),
+		func(m *parcel.Manifest) error { return l.checkSeal(o.Version, m) })
 }
 
-// unpack fetches the parcel that req names into dir, which it empties first.
-func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, hash parcel.Hash, dir string, patience time.Duration) (*parcel.Manifest, error) {
+// unpack fetches the parcel that req names into dir, which it empties first, if check passes its manifest.
+func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, hash parcel.Hash, dir string, patience time.Duration, check func(*parcel.Manifest) error) (*parcel.Manifest, error) {
 	if err := empty(dir); err != nil {
 		return nil, err
 	}
@@ -202,6 +203,9 @@ func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, has
 	}}
 	defer stream.Close()
 	m, err := parcel.ReadManifest(stream, hash)
+	if err == nil {
+		err = check(m)
+	}
 	if err == nil {
 		err = m.Unpack(root, m.Files, stream.From)
 	}

@@ -139,15 +139,15 @@ func (c *uploader) send(ctx context.Context, client *liveness.Client, address, p
 			continue // it has just been replaced, and its successor is noted
 		}
 		defer f.Close()
-		if info, err := f.Stat(); err != nil || info.Size() != s.size {
+		if f.manifest == nil {
 			continue // it is damaged, and would leave the batch short
 		}
 		var head []byte
 		if path == handoutsPath {
 			head = binary.BigEndian.AppendUint64(nil, s.handout)
 		}
-		head, _ = binary.Append(head, binary.BigEndian, label{s.task, s.job.job, s.piece, s.Attempt, s.Serial, s.Hash, s.size}) // cannot fail
-		parts, size = append(parts, bytes.NewReader(head), f), size+int64(len(head))+s.size
+		head, _ = binary.Append(head, binary.BigEndian, label{s.task, s.job.job, s.piece, s.Attempt, s.Serial, s.Hash, f.Size()}) // cannot fail
+		parts, size = append(parts, bytes.NewReader(head), f), size+int64(len(head))+f.Size()
 	}
 	_, err := client.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: address, Path: path,
 		Token: c.node.Token(auth.Data), Body: io.NopCloser(io.MultiReader(parts...)), Size: size}, patience)

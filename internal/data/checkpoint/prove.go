@@ -49,19 +49,18 @@ func (v *saveDir) vouchesFor(j job, version Version, watch func(io.Reader) io.Re
 		return false
 	}
 	f, err := v.open(j, version)
-	if err == nil {
-		defer f.Close()
-		_, err = f.ReadAt([]byte{0}, s.size-1)
+	if err != nil {
+		return false
 	}
-	return err == nil
+	defer f.Close()
+	_, err = f.ReadAt([]byte{0}, f.Size()-1)
+	return err == nil && f.manifest != nil
 }
 
 // unproved needs v.mu.
 func (v *saveDir) unproved(j job, version Version) *saved {
-	for _, s := range v.jobs[j] {
-		if s.Version == version && s.unproved {
-			return s
-		}
+	if s := v.entry(j, version); s != nil && s.unproved {
+		return s
 	}
 	return nil
 }

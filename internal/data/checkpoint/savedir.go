@@ -54,11 +54,14 @@ type saved struct {
 	job
 	Version
 	on       folder
-	size     int64
+	size     int64 // of its file
+	record   int64 // where in that its record is, if it has one and that is known
 	reserved int64 // from the room: its size, unless it was found on disk with no room for it
 	at       time.Time
-	finished bool // see Client.Finished
-	unproved bool // it was found on disk, and has not been read through since
+	finished bool      // see Client.Finished
+	unproved bool      // it was found on disk, and has not been read through since
+	proved   time.Time // when all of it was last verified
+	claimed  bool      // a later save has been, or is being, appended to its file
 	in       *list.List
 	place    *list.Element
 }
@@ -114,7 +117,7 @@ func (v *saveDir) scanFolder(in folder, began time.Time) error {
 	}
 	var found []*saved
 	for _, e := range entries {
-		s, hash := &saved{on: in}, ""
+		s, hash := &saved{on: in, claimed: true}, ""
 		fields := []any{&s.piece, &s.task, &s.job.job, &s.Attempt, &s.Serial, &hash}
 		_, badName := fmt.Sscanf(e.Name(), piecePrefix+nameFormat, fields...)
 		if badName != nil {
@@ -186,7 +189,7 @@ func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, s
 		err = v.sync(f)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
-		err = v.keep(f.Name(), &saved{job: j, Version: version, on: home, size: m.Size, reserved: m.Size})
+		err = v.keep(f.Name(), &saved{job: j, Version: version, on: home, size: m.Size, reserved: m.Size, proved: time.Now()}, func() {})
 	}
 	if err != nil {
 		_ = os.Remove(f.Name())
@@ -195,13 +198,15 @@ func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, s
 	return err
 }
 
-func (v *saveDir) keep(file string, s *saved) error {
+// keep names a file for its save, and files that. It calls named in between, with v.mu.
+func (v *saveDir) keep(file string, s *saved, named func()) error {
 	done := s.on.lockNames(s.job)
 	err := v.rename(file, s.on.path(s.job, s.Version))
 	v.mu.Lock()
 	defer v.unlock()
 	if done(); err == nil {
 		s.at = time.Now()
+		named()
 		v.add(s)
 	}
 	return err
@@ -304,6 +309,7 @@ func (v *saveDir) add(s *saved) {
 		old := all[i]
 		v.free(old)
 		old.on, old.size, old.reserved, old.unproved = s.on, s.size, s.reserved, s.unproved
+		old.record, old.proved = s.record, s.proved
 		return
 	}
 	var loser *saved
@@ -381,12 +387,12 @@ func (v *saveDir) best(j job) (s saved, ok bool) {
 	return s, false
 }
 
-func (v *saveDir) open(j job, version Version) (*os.File, error) {
+func (v *saveDir) open(j job, version Version) (*opened, error) {
 	s, ok := v.find(j, version)
 	if !ok {
 		return nil, os.ErrNotExist
 	}
-	return os.Open(s.on.path(j, version))
+	return openSave(s.on.path(j, version), version.Hash, s.record)
 }
 
 // discard drops the job's saves up to an attempt's. A stale attempt cannot take its successor's.

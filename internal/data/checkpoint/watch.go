@@ -101,8 +101,8 @@ func (s *service) show(w io.Writer, req watchRequest) bool {
 		return false
 	}
 	defer file.Close()
-	m, err := parcel.ReadManifest(file, best.Hash)
-	if err != nil {
+	m := file.manifest
+	if m == nil {
 		return false
 	}
 	answer := []io.Reader{bytes.NewReader(m.Hash[:]), bytes.NewReader(m.Head())}
@@ -131,7 +131,7 @@ func (c *Client) Watch(ctx context.Context, capability string, piece *api.BegunP
 				break
 			}
 			call := liveness.Request{Method: http.MethodPost, Address: n.GetAddress(), Path: watchPath, Token: capability, Body: io.NopCloser(bytes.NewReader(body)), Size: int64(len(body))}
-			m, err := c.readShown(ctx, via, call, wanted, keep)
+			m, err := c.readShown(ctx, via, call, req, keep)
 			switch {
 			case err == nil:
 				return m
@@ -159,8 +159,8 @@ func (c *Client) Watch(ctx context.Context, capability string, piece *api.BegunP
 	return nil, failure
 }
 
-func (c *Client) readShown(ctx context.Context, via *liveness.Client, req liveness.Request, wanted Wanted, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
-	answer, err := via.Call(ctx, req, c.patience())
+func (c *Client) readShown(ctx context.Context, via *liveness.Client, call liveness.Request, wanted watchRequest, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
+	answer, err := via.Call(ctx, call, c.patience())
 	if err != nil {
 		return nil, err
 	}
@@ -168,6 +168,9 @@ func (c *Client) readShown(ctx context.Context, via *liveness.Client, req livene
 	var hash parcel.Hash
 	if _, err := io.ReadFull(answer, hash[:]); err != nil {
 		return nil, err
+	}
+	if wanted.Part != nil { // the log's word counts, and not the server's
+		hash = *wanted.Part
 	}
 	m, err := parcel.ReadManifest(answer, hash)
 	if err != nil {

@@ -111,7 +111,7 @@ func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 func (a *Attempt) Usage() *api.Usage {
 	u := a.meter.Usage()
 	a.span.Describe(u)
-	u.Entries = a.pacer.Entries()
+	u.Entries, u.Seals = a.pacer.Entries(), a.b.GetSaveKey() != nil
 	return u
 }
 

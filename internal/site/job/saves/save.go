@@ -23,6 +23,7 @@ import (
 //
 //	steps/K/NAME   an output of the K-th finished run
 //	state/NAME     what the program saved in the run that is under way
+//	chunks/N       the pieces of the large files of that
 //	stdout, stderr
 type Save struct {
 	Progress
@@ -33,11 +34,16 @@ type Save struct {
 	// so that it hides no later save of an attempt that has yet to hear of its successor.
 	CopyOf *checkpoint.Version
 
-	forked bool // it is a racer's. Nothing waits for it, and it does not count as a save of the job's.
+	cut    cutFiles // as it was last packed, or read
+	forked bool     // it is a racer's. Nothing waits for it, and it does not count as a save of the job's.
 }
 
-// noteVersion is what is written. An earlier note may lack the shapes of its state, and its runs, which then cover a step each.
-const noteVersion = 3
+const (
+	// noteVersion is what is written, as release 0.8 does. An earlier note may lack the shapes of its state, and its runs, which then cover a step each.
+	noteVersion = 3
+	// cutVersion is written if files have been cut, which that release would not notice.
+	cutVersion = 4
+)
 
 // note is the part of a save that is not files.
 type note struct {
@@ -49,6 +55,7 @@ type note struct {
 	Runs     []Finished    `json:"runs,omitempty"`
 	State    []shaped      `json:"state,omitempty"`
 	Class    string        `json:"class,omitempty"`
+	Cut      cutFiles      `json:"cut,omitempty"`
 	Exited   bool          `json:"exited,omitempty"`
 	Resumed  bool          `json:"resumed,omitempty"`
 	Vetted   bool          `json:"vetted,omitempty"`
@@ -62,8 +69,10 @@ type shaped struct {
 	outputs.Shape
 }
 
-// Parcel packs the save. Finished runs' outputs never change, so those in the attempt's earlier parcel, if any, are not hashed again.
-func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
+// Parcel packs the save with all its files whole. Finished runs' outputs never change, so those in the attempt's earlier parcel, if any, are not hashed again.
+func (s *Save) Parcel(earlier *parcel.Manifest) (*parcel.Parcel, error) { return s.pack(earlier, nil) }
+
+func (s *Save) pack(earlier *parcel.Manifest, c *cutter) (*parcel.Parcel, error) {
 	var list []parcel.Source
 	for i, done := range s.Done {
 		list = append(list, outputs.Sources(fmt.Sprintf("steps/%d/", i), done.Outputs)...)
@@ -73,8 +82,15 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 			list[i].Known = &earlier.Files[at]
 		}
 	}
-	list = slices.Concat(list, outputs.Sources("state/", s.State), s.Logs)
+	state, cut, err := c.cut(s.State, parcel.MaxFiles-len(list)-len(s.Logs))
+	if err != nil {
+		return nil, err
+	}
+	list, s.cut = slices.Concat(list, state, s.Logs), cut
 	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, CPU: s.CPU, First: s.First, Runs: s.Done, Class: s.Class, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced, Site: s.Site}
+	if cut != nil {
+		n.Version, n.Cut = cutVersion, cut
+	}
 	for _, f := range s.State {
 		if f.Shape != nil {
 			n.State = append(n.State, shaped{[]byte(f.Name), *f.Shape})
@@ -87,15 +103,26 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 	return parcel.New(list, text)
 }
 
+// Needs is the tag without which a machine cannot go on from the save as it was last packed, if any.
+func (s *Save) Needs() string {
+	switch {
+	case s.Class != "":
+		return api.ClassTag + s.Class
+	case s.cut != nil:
+		return api.RuledTag
+	}
+	return ""
+}
+
 func readNote(text []byte) (*Save, error) {
 	var n note
 	if err := json.Unmarshal(text, &n); err != nil {
 		return nil, fmt.Errorf("read the checkpoint's note: %w", err)
 	}
-	if n.Version < 1 || n.Version > noteVersion {
-		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, noteVersion)
+	if n.Version < 1 || n.Version > cutVersion {
+		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, cutVersion)
 	}
-	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, CPU: n.CPU, Class: n.Class, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
+	s := &Save{cut: n.Cut, Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, CPU: n.CPU, Class: n.Class, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
 	for len(s.Done) < n.Count {
 		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
 	}
@@ -117,11 +144,24 @@ func Read(manifest *parcel.Manifest, dir string) (*Save, error) {
 	if err != nil {
 		return nil, err
 	}
-	all, err := outputs.Adopt(dir, manifest.Files)
+	var whole []parcel.File
+	chunks := map[string]parcel.File{}
+	for _, member := range manifest.Files {
+		if strings.HasPrefix(member.Name, chunkFolder) {
+			chunks[member.Name] = member
+		} else {
+			whole = append(whole, member)
+		}
+	}
+	all, err := outputs.Adopt(dir, whole)
 	if err != nil {
 		return nil, err
 	}
-	for _, member := range all {
+	joined, err := s.cut.join(dir, chunks)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range append(all, joined...) {
 		f := member
 		switch kind, rest, _ := strings.Cut(member.Name, "/"); kind {
 		case "state":

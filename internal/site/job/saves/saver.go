@@ -25,8 +25,10 @@ type Saver struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	warmed bool
-	held   *Save          // by Races
-	last   *parcel.Parcel // only the sender touches it
+	held   *Save // by Races
+	// Only the sender touches these:
+	last   *parcel.Manifest
+	cutter *cutter // nil under a leader of release 0.8, which might give the job to a pilot that cannot read chunks
 
 	mu      sync.Mutex
 	waiting *Save
@@ -70,6 +72,9 @@ type Config struct {
 // Start returns a saver that works until ctx ends or it is stopped.
 func Start(ctx context.Context, cfg Config) *Saver {
 	s := &Saver{Config: cfg, News: make(chan struct{}, 1)}
+	if cfg.Binding.GetSaveKey() != nil {
+		s.cutter = new(cutter)
+	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }
@@ -164,6 +169,7 @@ func (s *Saver) send() {
 			current, failures = nil, 0
 		case err == nil:
 			s.Meter.NoteSave(current.Ran, outputs.SizeOf(current.State), true, current.Position > 0)
+			s.Meter.NoteNeeds(current.Needs())
 			if current.CopyOf == nil {
 				s.Meter.NoteSerial(s.serial)
 			}
@@ -179,8 +185,9 @@ func (s *Saver) send() {
 
 // try sends a save once. It is hopeless if no cache could ever take it.
 func (s *Saver) try(current *Save) (hopeless bool, err error) {
-	p, err := current.Parcel(s.last)
-	s.last = p
+	began, earlier := time.Now(), s.last
+	s.last = nil
+	p, err := current.pack(earlier, s.cutter)
 	if errors.Is(err, local.ErrDamaged) {
 		s.Abort(err) // no later save or result could be kept either
 	}
@@ -194,11 +201,39 @@ func (s *Saver) try(current *Save) (hopeless bool, err error) {
 	} else if v := current.CopyOf; v != nil {
 		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt, Handout: id.GetHandout()}, v.Serial
 	}
+	if key := s.Binding.GetSaveKey(); key != nil {
+		if p, err = checkpoint.Seal(key, id, p); err != nil {
+			return true, err
+		}
+	}
 	err = s.Keeper.Save(s.ctx, capability, id, serial, p)
 	if errors.Is(err, parcel.ErrSource) {
-		s.last = nil // so the next try reads every file, and finds one that is damaged
+		s.cutter.forget() // so the next try reads every file, and finds one that is damaged
+		return false, err
+	}
+	if s.last = p.Manifest; err == nil && current.Class != "" && current.CopyOf == nil {
+		s.mu.Lock()
+		s.cost = Cost{added(earlier, s.last), time.Since(began)}
+		s.mu.Unlock()
 	}
 	return errors.Is(err, checkpoint.ErrTooLarge), err
+}
+
+// added is the bytes of a save that the one before it, if any, lacked.
+func added(before, now *parcel.Manifest) int64 {
+	if before == nil {
+		return now.Size
+	}
+	had, bytes := map[parcel.Hash]bool{}, now.Size
+	for _, f := range before.Files {
+		had[f.Hash] = true
+	}
+	for _, f := range now.Files {
+		if had[f.Hash] {
+			bytes -= f.Size
+		}
+	}
+	return bytes
 }
 
 // judge decides, after a try at sending a save, whether the job must go on waiting for it.
