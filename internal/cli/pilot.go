@@ -41,9 +41,12 @@ type pilotFlags struct {
 }
 
 func newPilotCommand() *cobra.Command {
-	o := &pilotFlags{Config: pilot.Config{Notice: 30 * time.Second, IdleExit: 10 * time.Minute, KeepInputs: time.Minute}}
+	o := &pilotFlags{Config: pilot.Config{Notice: 30 * time.Second, IdleExit: 10 * time.Minute, KeepInputs: 6 * time.Hour}}
 	if keep, err := time.ParseDuration(os.Getenv("TESS_KEEP_INPUTS")); err == nil {
 		o.KeepInputs = keep
+	}
+	if keep, err := units.ParseSize(os.Getenv("TESS_KEEP_DISK")); err == nil {
+		o.KeepBytes = int64(keep)
 	}
 	cmd := &cobra.Command{
 		Use:   "pilot --join TOKEN",
@@ -82,6 +85,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.Var((*units.Duration)(&o.lifetime), "lifetime", "leave before this much time has passed (default: no limit)")
 	f.Var((*units.Duration)(&o.IdleExit), "idle-exit", "leave after this long with no work; 0 is never")
 	f.Var((*units.Duration)(&o.KeepInputs), "keep-inputs", "keep an input this long for later jobs, in lent disk space that is not in use; TESS_KEEP_INPUTS sets the default")
+	f.Var((*units.Size)(&o.KeepBytes), "keep-disk", "drop the inputs that no job uses once all inputs take this much; TESS_KEEP_DISK sets the default (default: 20GB for each slot)")
 	f.StringVar(&o.Apptainer, "apptainer", "", "the `program` that runs jobs' images (default: apptainer on PATH, or in the bin of a --mount)")
 	f.StringVar(&o.cloud, "cloud", "", "watch the metadata service of this `vendor` for notice: aws, gcp or azure (default: none)")
 	f.StringVar(&o.cloudAddress, "cloud-address", "", "that service's `URL` (default: the vendor's usual one)")

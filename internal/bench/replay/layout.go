@@ -20,7 +20,7 @@ func matchmakerName(i int) string { return fmt.Sprintf("matchmaker-%d", i) }
 // A node is one process of a scenario's grid, wherever it runs.
 type node struct {
 	shaper.Host
-	args []string
+	args, env []string
 }
 
 // workDir is the layout of a machine's scratch folder.
@@ -37,9 +37,10 @@ func (w workDir) snapshot(node string) string  { return w.path("time-0", node) }
 func accessLog(out, node string) string { return filepath.Join(out, node+".access.jsonl") }
 
 // nodes lists the scenario's processes. Jobs are shown the program at jobProgram.
-func nodes(t *scenario.Topology, work workDir, out, jobProgram string) (all []node) {
+func nodes(s *scenario.Scenario, work workDir, out, jobProgram string) (all []node) {
+	t, keep := &s.Topology, s.KeepBytesPerSlot()
 	add := func(kind, name, region, site string, args ...string) {
-		all = append(all, node{shaper.Host{Name: name, Kind: kind, Region: region, Site: site}, args})
+		all = append(all, node{shaper.Host{Name: name, Kind: kind, Region: region, Site: site}, args, nil})
 	}
 	for i := range matchmakers {
 		add(scenario.KindControl, matchmakerName(i), "", "")
@@ -75,6 +76,11 @@ func nodes(t *scenario.Topology, work workDir, out, jobProgram string) (all []no
 			args = append(args, "--tag", scenario.GPUTag)
 		}
 		add(scenario.KindPilot, p.Name, sites[p.Site].Region, p.Site, args...)
+		env := fmt.Sprintf("TESS_KEEP_DISK=%dB", keep*int64(p.Slots)) // an older tess would refuse the option
+		if keep == 0 {
+			env = "TESS_KEEP_INPUTS=0"
+		}
+		all[len(all)-1].env = []string{env}
 	}
 	return all
 }
@@ -111,6 +117,5 @@ func (n node) spec() localgrid.Node {
 	if n.Kind == scenario.KindControl {
 		role = api.Role_ROLE_MATCHMAKER.Word()
 	}
-	// A scenario's files are so small that a pilot could keep them all, which no real one can.
-	return localgrid.Node{Name: n.Name, Role: role, Region: n.Region, Site: n.Site, Args: n.args, Env: []string{"TESS_KEEP_INPUTS=0"}}
+	return localgrid.Node{Name: n.Name, Role: role, Region: n.Region, Site: n.Site, Args: n.args, Env: n.env}
 }

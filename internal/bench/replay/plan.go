@@ -63,7 +63,7 @@ func Spread(s *scenario.Scenario, machinesFile, dir, policy string) error {
 		return err
 	}
 	p := &plan{Version: planVersion, Policy: policy, Socket: "@tessbench-" + rand.Text(), Machines: map[string]string{}, Ports: map[string]int{}}
-	all := nodes(&s.Topology, "", "", "")
+	all := nodes(s, "", "", "")
 	groups := map[string][]node{central: {{}}} // the nameless one stands for the users
 	for _, n := range all {
 		place := n.Region

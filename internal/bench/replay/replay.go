@@ -151,7 +151,7 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	if err := errors.Join(err, localgrid.Install("/proc/self/exe", self)); err != nil {
 		return nil, err
 	}
-	m.nodes = nodes(&m.scenario.Topology, m.work, m.out, self)
+	m.nodes = nodes(m.scenario, m.work, m.out, self)
 	m.adopt(func(node) bool { return true })
 	m.network = shaper.New(&m.scenario.Topology)
 	if err := m.serveArchives(ctx); err != nil {

@@ -71,7 +71,7 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 	if err != nil {
 		return err
 	}
-	m.nodes = nodes(&s.Topology, m.work, m.out, self)
+	m.nodes = nodes(s, m.work, m.out, self)
 	m.adopt(func(n node) bool { return p.Machines[n.Name] == share.Machine })
 	if _, err := os.Stat(m.work.grid()); err != nil {
 		if err := copyDisk(workDir(filepath.Clean(share.Plan)).grid(), m.work.grid()); err != nil {

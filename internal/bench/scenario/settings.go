@@ -31,10 +31,21 @@ func (s Site) Reclaimable() bool { return s.Kind != University }
 const MB = 1 << 20
 
 // SpoolBytes is the size of an origin's spool. It holds as many of the scenario's files as the default of 200 GB does of real ones.
-func (s *Scenario) SpoolBytes() int64 {
+func (s *Scenario) SpoolBytes() int64 { return 50 * s.meanFileBytes() }
+
+// KeepBytesPerSlot is the disk in which a pilot keeps inputs. It holds as many of the scenario's files as the default of 20 GB does of real ones.
+// Where the scenario does not say what reading costs, it keeps none.
+func (s *Scenario) KeepBytesPerSlot() int64 {
+	if !s.Extended() {
+		return 0
+	}
+	return 5 * s.meanFileBytes()
+}
+
+func (s *Scenario) meanFileBytes() int64 {
 	var bytes int64
 	for i := range s.Files {
 		bytes += s.Files[i].Size
 	}
-	return 50 * (bytes / int64(max(len(s.Files), 1)))
+	return bytes / int64(max(len(s.Files), 1))
 }

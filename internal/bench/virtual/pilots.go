@@ -87,7 +87,7 @@ func (w *world) stop(p *pilot, notice bool) corpse {
 		w.present -= p.Slots
 	}
 	p.id, p.attempts, p.uploads, p.frozen = 0, nil, nil, false
-	p.epoch++
+	p.epoch, p.shelf = p.epoch+1, shelf{room: p.shelf.room}
 	return c
 }
 

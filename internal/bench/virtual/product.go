@@ -47,7 +47,7 @@ func needs(j *scenario.Job) schedule.Needs {
 func (p *pilot) machine() schedule.Machine {
 	return schedule.Machine{
 		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20, GPUs: p.GPUs},
-		Reclaimable: p.reclaimable, Site: p.Site,
+		Reclaimable: p.reclaimable, Site: p.Site, Keeps: int64(p.shelf.room),
 	}
 }
 

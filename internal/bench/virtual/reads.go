@@ -13,10 +13,12 @@ import (
 type read struct {
 	file int32
 	portion
-	bytes  float64
-	from   float64 // the job's compute from which it may begin
-	needed float64 // and past which the job cannot go without it
-	copies bool    // to the pilot's disk
+	bytes   float64
+	from    float64 // the job's compute from which it may begin
+	needed  float64 // and past which the job cannot go without it
+	copies  bool    // to the pilot's disk
+	fetches float64 // of the bytes, those that the pilot lacked
+	kept    *kept   // where they stay, if they do
 }
 
 // programReads lists what the program reads, each part when it comes to it. Columns are
@@ -96,18 +98,23 @@ func (w *world) feed(a *attempt) float64 {
 			w.watchStall(a, r.file)
 			return r.needed
 		}
-		w.meter.Served += r.bytes
-		if a.flow = pour(r.bytes, func() { w.arrive(a) }, c.cache.serving, a.pilot.site.in); a.flow != nil {
+		if !w.spare(a, r) {
+			return r.needed
+		}
+		w.meter.Served += r.fetches
+		if a.flow = pour(r.fetches, func() { w.arrive(a) }, c.cache.serving, a.pilot.site.in); a.flow != nil {
 			a.flow.reader = a
 			w.queueCopy(a, 1)
 			return r.needed
 		}
+		w.keep(a, r, true)
 	}
 	return a.job.ComputeS
 }
 
 func (w *world) arrive(a *attempt) {
 	w.queueCopy(a, -1)
+	w.keep(a, &a.reads[0], true)
 	a.flow, a.reads = nil, a.reads[1:]
 	w.advance(a)
 }
@@ -115,7 +122,7 @@ func (w *world) arrive(a *attempt) {
 // queueCopy counts a's read in its pilot's backlog, or with a sign of -1 takes it off.
 func (w *world) queueCopy(a *attempt, sign float64) {
 	if p, r := a.pilot, a.reads[0]; r.copies {
-		p.backlog += sign * r.bytes
+		p.backlog += sign * r.fetches
 		w.sched.SetCongested(p.id, p.backlog > congestedBytes)
 	}
 }
@@ -124,6 +131,7 @@ func (w *world) queueCopy(a *attempt, sign float64) {
 func (w *world) abandon(a *attempt) {
 	if a.flow != nil && len(a.reads) > 0 {
 		w.queueCopy(a, -1)
+		w.keep(a, &a.reads[0], false)
 	}
 	a.flow.cancel()
 	a.flow, a.awaits = nil, nil
@@ -132,6 +140,7 @@ func (w *world) abandon(a *attempt) {
 func (w *world) dropReads(a *attempt) {
 	w.abandon(a)
 	a.reads = nil
+	a.releaseCopies()
 }
 
 // wake has the attempts that waited for c look again.

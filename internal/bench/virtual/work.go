@@ -61,6 +61,7 @@ type pilot struct {
 	cuts        int     // silences under way that outlast its lease
 	backlog     float64 // bytes of inputs that it is copying
 	uploads     []*attempt
+	shelf       shelf
 	software    map[scenario.Label]bool // by user
 	id          uint64                  // its incarnation; 0 while it is down
 	frozen      bool                    // it computes nothing
@@ -93,6 +94,8 @@ type attempt struct {
 	reads           []read   // that it has yet to finish
 	awaits          *replica // which lacks some of the first
 	flow            *flow    // of the first, or of its output
+	keeps           bool     // the blocks that it streams
+	copies          []*kept  // that its program has
 	loads           []load   // that it has yet to begin
 	loading, saving *flow
 	stored          float64 // the compute behind the newest checkpoint that it has stored, if the scenario is itemised
@@ -145,9 +148,10 @@ func (w *world) loadWork() {
 		sites[s.Name] = s
 	}
 	w.pilots = map[string]*pilot{}
+	keep := float64(w.KeepBytesPerSlot())
 	for _, p := range w.Pilots {
 		site := sites[p.Site]
-		w.pilots[p.Name] = &pilot{Pilot: p, region: w.byName[site.Region], site: w.sites[p.Site], reclaimable: site.Reclaimable()}
+		w.pilots[p.Name] = &pilot{Pilot: p, region: w.byName[site.Region], site: w.sites[p.Site], reclaimable: site.Reclaimable(), shelf: shelf{room: keep * float64(p.Slots)}}
 	}
 }
 
@@ -209,7 +213,7 @@ func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 	p := w.living[b.Pilot]
 	j.waiting, j.awayIn = false, ""
 	j.launches++
-	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now, bound: w.now}
+	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now, bound: w.now, keeps: w.sched.KeepsBlocks(b.ID)}
 	if j.Divisible() {
 		a.steps = w.stepsOf(j.job)
 		a.from, a.goal = max(a.from, a.steps.begin(int(b.ID.Piece))), a.steps.begin(int(j.end))

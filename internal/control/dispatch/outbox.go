@@ -13,6 +13,7 @@ type answer struct {
 	to       *pilot
 	response *api.SyncResponse
 	bind     []schedule.AttemptID
+	keep     []schedule.AttemptID // those whose streamed blocks the pilot should keep
 	giveWay  map[schedule.AttemptID]float64
 	staged   map[schedule.AttemptID]*api.Selection // for those that are asked for a lesson
 	session  *api.Claims                           // of its pilot

@@ -165,6 +165,9 @@ func (r *reconciler) reconcile(p *pilot) {
 		default:
 			reply.bind = append(reply.bind, a.id)
 			reply.askToGiveWay(a, r.sched)
+			if r.sched.KeepsBlocks(a.id) {
+				reply.keep = append(reply.keep, a.id)
+			}
 			r.backlog.askForLesson(&reply, a.id)
 		}
 	}
@@ -374,7 +377,7 @@ func (r *reconciler) enrol(p *pilot) {
 func machine(m *api.Machine, region string) schedule.Machine {
 	return schedule.Machine{
 		Region: region, Resources: m.GetTotal().Vector(),
-		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(),
+		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), Keeps: min(m.GetKeepBytes(), m.GetTotal().GetDiskBytes()),
 	}
 }
 

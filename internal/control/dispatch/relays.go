@@ -237,7 +237,7 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 				} else if err != nil {
 					return err
 				}
-				b.StagedColumns, b.GiveWay = a.staged[id], a.giveWay[id]
+				b.StagedColumns, b.GiveWay, b.KeepBlocks = a.staged[id], a.giveWay[id], slices.Contains(a.keep, id)
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
 				bytes += proto.Size(b)
 			}

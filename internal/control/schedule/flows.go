@@ -74,3 +74,9 @@ func (s *Scheduler) settleOutput(v *state.Run, finished *Usage) {
 		s.stager.Uploaded(r, v.Output)
 	}
 }
+
+// KeepsBlocks reports whether an attempt that is starting should leave the blocks that it streams on its machine, since other jobs wait to read them.
+func (s *Scheduler) KeepsBlocks(id AttemptID) bool {
+	v := s.runs[id]
+	return v != nil && v.Job.Shared && v.Job.Task.Streams
+}

@@ -21,6 +21,7 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	j.Lacked, j.RanIn = j.Spots[r.Index].Lack, r
 	s.stager.Started(j, r)
 	stopgap := s.matcher.GaveUpWaiting(j, p)
+	g.Remember(p, j)
 	s.drop(j)
 	s.start(j, p, g.Now)
 	s.runs[j.ID].Stopgap = stopgap

@@ -60,7 +60,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 		held: "bundle image " + // by their content
 			"user withheld", // package reuse has rules for these
 		ignored: "output_capability checkpoint_capability resume piece tries may_skip confirmed await_stores staged_columns " +
-			"yield_after_s race fork give_way reuse save_key machine_life_s",
+			"yield_after_s race fork give_way keep_blocks reuse save_key machine_life_s",
 	},
 	"AttemptID":   {told: "job", held: "task", ignored: "attempt piece handout"},
 	"Shown":       {always: "path env python_path other_path", held: "tree"}, // by its content

@@ -50,6 +50,7 @@ type Config struct {
 	SoftwareBytes int64
 	// KeepInputs is how long an input that no job uses stays for a later one, as far as attempts leave room in DiskBytes.
 	KeepInputs time.Duration
+	KeepBytes  int64 // if set, the most that those and the inputs in use may take together
 	DiskBytes  int64
 	// MemoryBytes is what the machine lends to jobs.
 	MemoryBytes int64
@@ -97,6 +98,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	r.store, err = local.New(filepath.Join(cfg.Dir, "store"), cfg.SoftwareBytes, cfg.DiskBytes, cfg.KeepInputs)
 	r.store.Spare(cfg.MemoryBytes)
 	r.boxes.Spare = r.store.Spare
+	r.store.KeepAtMost(cfg.KeepBytes)
 	return r, err
 }
 

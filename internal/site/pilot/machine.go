@@ -88,6 +88,9 @@ func (p *Pilot) inspect() error {
 		return err
 	}
 	p.machine = &api.Machine{Host: cmp.Or(cfg.Host, host), Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true, Version: api.Version(), PerHour: cfg.PerHour}
+	if cfg.KeepInputs > 0 && p.boxes.Isolation() == nil {
+		p.machine.KeepBytes = cmp.Or(cfg.KeepBytes, int64(total.GetCores())*KeepBytesPerCore)
+	}
 	if why := p.boxes.Isolation(); why != nil {
 		p.machine.Unisolated, p.machine.OneUser = true, cfg.FallbackUser != "" && !cfg.AnyUser
 		p.log.Warn("jobs are not isolated on this machine", "why", why)
@@ -99,6 +102,9 @@ func (p *Pilot) inspect() error {
 	}
 	return nil
 }
+
+// KeepBytesPerCore is about two hours of what a heavy analysis reads. See journal/kept-inputs.md.
+const KeepBytesPerCore = 20e9
 
 // toLend leaves some memory to the system and the pilot, and some of the free disk to the software that it keeps, and to others.
 func (p *Pilot) toLend() (memory, disk int64, err error) {

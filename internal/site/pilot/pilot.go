@@ -52,6 +52,8 @@ type Config struct {
 	Reclaimable bool
 	// KeepInputs is how long an input stays on the machine after its last job.
 	KeepInputs time.Duration
+	// KeepBytes is how much disk inputs may take before the unused ones go; 0 is KeepBytesPerCore for each core.
+	KeepBytes int64
 	// AnyUser serves every user even if the machine cannot isolate their jobs.
 	AnyUser bool
 	// FallbackUser, if set, is the one user who is served in that case. It must be one who may read the site's token.
@@ -222,7 +224,7 @@ func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, dir
 	return job.NewRunner(job.Config{
 		Dir: filepath.Join(p.folder.work(), "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart, FetchEarlier: p.fetchEarlier,
 		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
-		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(), MemoryBytes: p.machine.GetTotal().GetMemoryBytes(),
+		KeepInputs: p.cfg.KeepInputs, KeepBytes: p.machine.GetKeepBytes(), DiskBytes: p.machine.GetTotal().GetDiskBytes(), MemoryBytes: p.machine.GetTotal().GetMemoryBytes(),
 		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs, GPUs: p.gpus,
 	})
 }

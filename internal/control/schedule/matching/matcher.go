@@ -117,7 +117,7 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 			m.Place(j)
 			continue
 		}
-		bind(m.spread(p, t, j), p)
+		bind(m.spread(p, t, m.reread(p, t, j)), p)
 	}
 }
 

@@ -154,6 +154,7 @@ type Machine struct {
 	Tags        []string
 	Reclaimable bool
 	Site        string  // whose machines are taken back at one rate
+	Keeps       int64   // the bytes of inputs that it can keep for later jobs
 	Deadline    float64 // when its time ends; 0 is never
 	OneUser     bool    // serves only the user of its first job
 	User        string  // that user, if it has had one

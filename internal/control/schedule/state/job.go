@@ -97,6 +97,7 @@ type Job struct {
 	WasAside         bool // for a region that is away
 	placement
 
+	keeping
 	RanIn  *Region
 	Lacked int64 // bytes, there, when it started
 	Passes bool  // it runs where its inputs cannot be kept

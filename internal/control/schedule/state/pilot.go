@@ -23,6 +23,8 @@ type Pilot struct {
 	SpareSince float64          // when it last had no free core, or took a job
 	Congested  bool             // its network is full, so it gets work last
 	Pace       Pace
+	kept       []kept // the newest last
+	sent       int64  // the bytes of inputs that it has been given to keep
 	IsFresh    bool
 	Again      bool // it stays so, since Match may have passed it by
 	Offer      *offer

@@ -157,7 +157,7 @@ const (
 func (s *Grid) Mix(p *Pilot) (spare, fill Band) {
 	r := p.Shape.Region
 	for _, in := range []pipe{r.servingPipe(), p.site.pipe()} {
-		if in.rate > 0 && in.rates[in.flow] > in.rate/(1+queueing) {
+		if in.full() {
 			spare = spare.AtMost(in.flow, in.share(1))
 		}
 	}
@@ -165,6 +165,14 @@ func (s *Grid) Mix(p *Pilot) (spare, fill Band) {
 		return spare, spare.AtLeast(out.flow, out.share(2))
 	}
 	return spare, spare
+}
+
+// full reports whether running jobs would have to queue for p.
+func (p pipe) full() bool { return p.rate > 0 && p.rates[p.flow] > p.rate/(1+queueing) }
+
+// ReadingIsFull reports whether a job on p would have to queue for the caches, or for its site's link.
+func (s *Grid) ReadingIsFull(p *Pilot) bool {
+	return p.Shape.Region.servingPipe().full() || p.site.pipe().full()
 }
 
 // admits is the jobs that may start to read through p. One more heavy reader of a jammed pipe would only slow the others,

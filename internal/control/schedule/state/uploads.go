@@ -105,8 +105,10 @@ func (s *Grid) ownBand(p *Pilot) Band {
 	return s.hold(pipe{balance.Written, rate, float64(p.Machine.Cores), float64(p.uploads.waiting), &own})
 }
 
+// WritingBand is the jobs that p takes now, as far as their outputs go.
+func (s *Grid) WritingBand(p *Pilot) Band { return s.RegionBand(p.Shape.Region).Least(s.ownBand(p)) }
+
 // PilotBand is the jobs that p takes now.
 func (s *Grid) PilotBand(p *Pilot) Band {
-	r := p.Shape.Region
-	return s.RegionBand(r).Least(s.ownBand(p)).Least(s.ReadBand(r, p.Machine.Site))
+	return s.WritingBand(p).Least(s.ReadBand(p.Shape.Region, p.Machine.Site))
 }

@@ -10,6 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
@@ -25,6 +26,9 @@ type streamed struct {
 
 func openStreamed(cfg Config) (*streamed, error) {
 	source := &viewing{Meter: cfg.Meter, cfg: &cfg}
+	if !cfg.Private {
+		source.kept = &local.Rereader{Store: cfg.Store, Keeps: cfg.Binding.GetKeepBlocks(), Spared: cfg.Meter.NoteRead}
+	}
 	session, err := cfg.Streams.Open(cfg.files, int(cfg.Binding.GetPiece().GetFirstInput())*cfg.Plan.Width(), source)
 	if err != nil {
 		return nil, err

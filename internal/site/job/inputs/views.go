@@ -10,6 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/stream"
 )
 
@@ -40,7 +41,8 @@ func (cfg *Config) hidden(i int, v *rootfile.View, offset int64) error {
 type viewing struct {
 	stream.Meter
 	cfg   *Config
-	views sync.Map // by the *api.File that stands for each
+	kept  *local.Rereader // nil if a program could write to what the machine keeps
+	views sync.Map        // by the *api.File that stands for each
 }
 
 // viewed is the view of the i-th input.
@@ -71,7 +73,12 @@ func (s *viewing) Fetch(ctx context.Context, w io.Writer, in *api.Input, offset,
 	return s.read(ctx, s.Meter.Fetch, w, in, offset, length)
 }
 
-func (s *viewing) read(ctx context.Context, fetch func(context.Context, io.Writer, *api.Input, int64, int64) error, w io.Writer, in *api.Input, offset, length int64) error {
+func (s *viewing) read(ctx context.Context, fetch local.Fetch, w io.Writer, in *api.Input, offset, length int64) error {
+	if source := fetch; s.kept != nil {
+		fetch = func(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+			return s.kept.Read(ctx, source, w, in, offset, length)
+		}
+	}
 	v, ok := s.find(in.GetFile())
 	if !ok {
 		return fetch(ctx, w, in, offset, length)

@@ -31,6 +31,11 @@ type Store struct {
 	items            map[key]*Item // those that a new holder may have
 	inputs, software shelf
 	serial           int
+	watching         bool // see watchDisk
+
+	leftFree  int64 // of the disk
+	unwritten atomic.Int64
+	writing   sync.WaitGroup
 }
 
 type key struct {
@@ -42,6 +47,8 @@ type key struct {
 type shelf struct {
 	unused Items // oldest first
 	spare  int64
+	// Items take so many bytes, and give way past most, if that is set.
+	bytes, most int64
 	// Inputs take room while they are held too, and stay only for keep.
 	forInputs bool
 	keep      time.Duration
@@ -66,6 +73,7 @@ type Item struct {
 	done   chan struct{} // closed when it has been fetched, or err is set
 	err    error
 	guard  *guard
+	sparse *sparse // set if it has only some blocks
 
 	// Guarded by home.mu:
 	users   int
@@ -77,7 +85,7 @@ type Item struct {
 // and an input for keepInputs, in the part of diskBytes that no attempt has been promised.
 func New(dir string, softwareBytes, diskBytes int64, keepInputs time.Duration) (*Store, error) {
 	s := &Store{
-		dir: dir, items: map[key]*Item{},
+		dir: dir, items: map[key]*Item{}, leftFree: diskBytes / 4,
 		software: shelf{spare: softwareBytes}, inputs: shelf{spare: diskBytes, forInputs: true, keep: keepInputs},
 	}
 	err := os.MkdirAll(dir, 0o700)
@@ -167,9 +175,9 @@ func (it *Item) hide() {
 
 func (it *Item) charge(on bool) {
 	if on && !it.charged {
-		it.shelf.spare -= it.Size
+		it.shelf.spare, it.shelf.bytes = it.shelf.spare-it.Size, it.shelf.bytes+it.Size
 	} else if !on && it.charged {
-		it.shelf.spare += it.Size
+		it.shelf.spare, it.shelf.bytes = it.shelf.spare+it.Size, it.shelf.bytes-it.Size
 	}
 	it.charged = on
 }
@@ -188,7 +196,6 @@ func (it *Item) takeDown() bool {
 
 // change runs edit with s.mu, and then removes the items that it returns and those for which there is no more room.
 func (s *Store) change(edit func() Items) {
-	const mostUnused = 1000
 	s.mu.Lock()
 	gone := edit()
 	forget := func(it *Item) {
@@ -200,11 +207,12 @@ func (s *Store) change(edit func() Items) {
 		forget(it)
 	}
 	for _, h := range []*shelf{&s.inputs, &s.software} {
-		for len(h.unused) > h.spared && (h.spare < 0 || len(h.unused) > mostUnused) {
+		for len(h.unused) > h.spared && h.overfull() {
 			gone = append(gone, h.unused[0])
 			forget(h.unused[0])
 		}
 	}
+	s.watchDisk()
 	s.mu.Unlock()
 	for _, it := range gone {
 		it.cancel()
@@ -227,6 +235,7 @@ func (s *Store) Pending() int64 { return s.backlog.Load() }
 
 // Close is called once nothing is held.
 func (s *Store) Close() {
+	s.writing.Wait()
 	s.change(func() Items { return slices.Clone(s.inputs.unused) })
 	s.witnesses.close()
 }

@@ -32,7 +32,7 @@ type Meter struct {
 	cpu               time.Duration // of the runs that have ended
 	running           time.Duration // and of the one under way
 	peakMemory        int64
-	read              int64
+	read, kept        int64
 	missed            int64
 	saves             uint32
 	serial            uint64
@@ -62,7 +62,7 @@ func (m *Meter) Usage() *api.Usage {
 	defer m.mu.Unlock()
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: (m.cpu + m.running).Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
-		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
+		ReadBytes: m.read, KeptBytes: m.kept, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
 		Unsaved: m.unsaved, SaveSerial: m.serial, SaveTooLarge: m.tooLarge,
 		SaveNeeds: m.needs, ResumedS: m.resumed.Seconds(), Refused: m.refused, Declined: m.declined,
 	}
@@ -213,11 +213,11 @@ func (m *Meter) Fetch(ctx context.Context, w io.Writer, in *api.Input, offset, l
 	return m.copyOrYield(ctx, &tally{m: m, w: w}, in, offset, length)
 }
 
-// NoteRead counts an input that was on the machine for another job.
+// NoteRead counts bytes of inputs that were on the machine for another job.
 func (m *Meter) NoteRead(size int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.read += size
+	m.read, m.kept = m.read+size, m.kept+size
 }
 
 // Admit runs a wait for the machine's cores, which is not part of the attempt's time.

@@ -1,0 +1,49 @@
+package local
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Several pilots on one machine may each lend the same free disk, and other programs use it too. So while the store has
+// inputs that nobody holds, it watches the disk, and lets them go as soon as the fifth that a pilot leaves free is being used.
+const watchEvery = time.Second
+
+// KeepAtMost has the inputs that nobody holds give way once all inputs together take so many bytes.
+func (s *Store) KeepAtMost(bytes int64) {
+	s.change(func() Items {
+		s.inputs.most = bytes
+		return nil
+	})
+}
+
+// overfull reports whether an item that nobody holds must go. It needs the store's mu.
+func (h *shelf) overfull() bool {
+	const mostUnused = 1000
+	return h.spare < 0 || h.most > 0 && h.bytes > h.most || len(h.unused) > mostUnused
+}
+
+// watchDisk needs s.mu.
+func (s *Store) watchDisk() {
+	if !s.watching && len(s.inputs.unused) > 0 {
+		s.watching = true
+		time.AfterFunc(watchEvery, s.relieveDisk)
+	}
+}
+
+func (s *Store) relieveDisk() {
+	var fs unix.Statfs_t
+	_ = unix.Statfs(s.dir, &fs) // a disk that does not answer has no room
+
+	s.change(func() (gone Items) {
+		short := s.leftFree - int64(fs.Bavail)*fs.Bsize
+		s.watching = false
+		for _, it := range s.inputs.unused {
+			if short > 0 {
+				gone, short = append(gone, it), short-it.Size
+			}
+		}
+		return gone
+	})
+}
