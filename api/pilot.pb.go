@@ -366,6 +366,7 @@ type Machine struct {
 	Pieces        bool                   `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`                          // it runs pieces of jobs
 	Version       string                 `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`                         // the pilot's, as `tess version` prints it
 	Unisolated    bool                   `protobuf:"varint,12,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                  // its jobs share the pilot's view of the machine
+	KeepBytes     int64                  `protobuf:"varint,518,opt,name=keep_bytes,json=keepBytes,proto3" json:"keep_bytes,omitempty"`  // of inputs, that it keeps for later jobs at most, as far as total.disk_bytes is not in use
 	PerHour       *float64               `protobuf:"fixed64,470,opt,name=per_hour,json=perHour,proto3,oneof" json:"per_hour,omitempty"` // what its factory pays for it at most; unset if no factory started it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,6 +456,13 @@ func (x *Machine) GetUnisolated() bool {
 		return x.Unisolated
 	}
 	return false
+}
+
+func (x *Machine) GetKeepBytes() int64 {
+	if x != nil {
+		return x.KeepBytes
+	}
+	return 0
 }
 
 func (x *Machine) GetPerHour() float64 {
@@ -1031,6 +1039,7 @@ type Usage struct {
 	PeakMemoryBytes int64                  `protobuf:"varint,4,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
 	ReadBytes       int64                  `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	MissedBytes     int64                  `protobuf:"varint,6,opt,name=missed_bytes,json=missedBytes,proto3" json:"missed_bytes,omitempty"` // of read_bytes, those that the cache had to fetch
+	KeptBytes       int64                  `protobuf:"varint,518,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`     // of read_bytes, those that were on the machine for another job
 	Saves           uint32                 `protobuf:"varint,8,opt,name=saves,proto3" json:"saves,omitempty"`
 	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                          // run time covered by its newest save, earlier attempts included
 	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`                 // of the state in its newest save
@@ -1126,6 +1135,13 @@ func (x *Usage) GetReadBytes() int64 {
 func (x *Usage) GetMissedBytes() int64 {
 	if x != nil {
 		return x.MissedBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
 	}
 	return 0
 }
@@ -2075,6 +2091,7 @@ type Binding struct {
 	Fork                 []*Resume              `protobuf:"bytes,430,rep,name=fork,proto3" json:"fork,omitempty"`                                                                           // the earlier racers, newest first. Their save counts if it has more steps, or by Race.resumes_fork.
 	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                                                            // set if it is bound beside another attempt of the same steps
 	GiveWay              float64                `protobuf:"fixed64,150,opt,name=give_way,json=giveWay,proto3" json:"give_way,omitempty"`                                                    // if set, it gives up its steps after the first few ranges, if they would take so many times its program's start
+	KeepBlocks           bool                   `protobuf:"varint,518,opt,name=keep_blocks,json=keepBlocks,proto3" json:"keep_blocks,omitempty"`                                            // other jobs wait to read the same files, so the blocks that it streams should stay on the machine
 	Reuse                *Reuse                 `protobuf:"bytes,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                                                         // set for every attempt of a task with --reuse
 	Withheld             []string               `protobuf:"bytes,311,rep,name=withheld,proto3" json:"withheld,omitempty"`                                                                   // those of TESS_TASK and TESS_JOB that get no number, since other tasks or jobs may reuse its steps
 	Meta                 map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of its dataset; each fills {meta.KEY}
@@ -2283,6 +2300,13 @@ func (x *Binding) GetGiveWay() float64 {
 		return x.GiveWay
 	}
 	return 0
+}
+
+func (x *Binding) GetKeepBlocks() bool {
+	if x != nil {
+		return x.KeepBlocks
+	}
+	return false
 }
 
 func (x *Binding) GetReuse() *Reuse {
@@ -3758,7 +3782,7 @@ var File_api_pilot_proto protoreflect.FileDescriptor
 
 const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\x98\x02\n" +
+	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\xb8\x02\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12(\n" +
 	"\x05total\x18\x02 \x01(\v2\x12.tess.v1.ResourcesR\x05total\x12\x12\n" +
@@ -3770,7 +3794,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\x12\x1f\n" +
+	"unisolated\x12\x1e\n" +
+	"\n" +
+	"keep_bytes\x18\x86\x04 \x01(\x03R\tkeepBytes\x12\x1f\n" +
 	"\bper_hour\x18\xd6\x03 \x01(\x01H\x00R\aperHour\x88\x01\x01B\v\n" +
 	"\t_per_hour\"\x85\x05\n" +
 	"\vSyncRequest\x12\x1c\n" +
@@ -3833,7 +3859,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"first_step\x18\x01 \x01(\rR\tfirstStep\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x15\n" +
 	"\x06took_s\x18\x03 \x01(\x01R\x05tookS\x12\x17\n" +
-	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\x96\a\n" +
+	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\xb6\a\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -3841,7 +3867,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11peak_memory_bytes\x18\x04 \x01(\x03R\x0fpeakMemoryBytes\x12\x1d\n" +
 	"\n" +
 	"read_bytes\x18\x05 \x01(\x03R\treadBytes\x12!\n" +
-	"\fmissed_bytes\x18\x06 \x01(\x03R\vmissedBytes\x12\x14\n" +
+	"\fmissed_bytes\x18\x06 \x01(\x03R\vmissedBytes\x12\x1e\n" +
+	"\n" +
+	"kept_bytes\x18\x86\x04 \x01(\x03R\tkeptBytes\x12\x14\n" +
 	"\x05saves\x18\b \x01(\rR\x05saves\x12\x17\n" +
 	"\asaved_s\x18\t \x01(\x01R\x06savedS\x12\x1d\n" +
 	"\n" +
@@ -3950,7 +3978,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x02 \x01(\tR\n" +
-	"capability\"\xc3\n" +
+	"capability\"\xe5\n" +
 	"\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
@@ -3977,7 +4005,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12$\n" +
 	"\x04fork\x18\xae\x03 \x03(\v2\x0f.tess.v1.ResumeR\x04fork\x12!\n" +
 	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x12\x1a\n" +
-	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x12%\n" +
+	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x12 \n" +
+	"\vkeep_blocks\x18\x86\x04 \x01(\bR\n" +
+	"keepBlocks\x12%\n" +
 	"\x05reuse\x18\xb6\x02 \x01(\v2\x0e.tess.v1.ReuseR\x05reuse\x12\x1b\n" +
 	"\bwithheld\x18\xb7\x02 \x03(\tR\bwithheld\x12/\n" +
 	"\x04meta\x18\xac\x02 \x03(\v2\x1a.tess.v1.Binding.MetaEntryR\x04meta\x12%\n" +
