@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -38,26 +39,41 @@ with everything on: TLS, fsync, three matchmakers, two copies of each output, is
 		if o.Tess, err = tessBinary(cmd.Context(), o.Tess); err != nil {
 			return err
 		}
-		var names []string
-		values := map[string][]float64{}
-		if err := jobsbench.Run(cmd.Context(), o, func(name string, value float64) {
-			values[name] = append(values[name], value)
-			if len(values[name]) == 1 {
-				names = append(names, name)
-			}
-		}); err != nil {
+		var rows table
+		if err := jobsbench.Run(cmd.Context(), o, rows.add); err != nil {
 			return err
 		}
 		if *asJSON {
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(values)
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(rows.values)
 		}
-		for _, name := range names {
-			v := slices.Sorted(slices.Values(values[name]))
-			fmt.Fprintf(cmd.OutOrStdout(), "%-28s %8.4g  (%.4g to %.4g)\n", name, v[len(v)/2], v[0], v[len(v)-1])
-		}
+		rows.print(cmd.OutOrStdout())
 		return nil
 	}
 	return cmd
+}
+
+// A table has the values of some figures, in the order in which those first came.
+type table struct {
+	names  []string
+	values map[string][]float64
+	width  int
+}
+
+func (t *table) add(name string, value float64) {
+	if t.values == nil {
+		t.values = map[string][]float64{}
+	}
+	if t.values[name] = append(t.values[name], value); len(t.values[name]) == 1 {
+		t.names, t.width = append(t.names, name), max(t.width, len(name))
+	}
+}
+
+// print gives each figure's median and range.
+func (t *table) print(w io.Writer) {
+	for _, name := range t.names {
+		v := slices.Sorted(slices.Values(t.values[name]))
+		fmt.Fprintf(w, "%-*s %9.4g  (%.4g to %.4g)\n", t.width, name, v[len(v)/2], v[0], v[len(v)-1])
+	}
 }
 
 // tessBinary returns the named binary, or else builds this checkout's.

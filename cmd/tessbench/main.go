@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 
 	root.AddCommand(newSimulateCommand(), newScoreCommand(), newCompareCommand(), newHuntCommand())
 
-	root.AddCommand(newJobsCommand())
+	root.AddCommand(newJobsCommand(), newCostsCommand())
 
 	// others
 	return root

@@ -59,10 +59,14 @@ func Run(ctx context.Context, o Options, report Report) (err error) {
 	return errors.Join(b.peer("slurm", o.Slurm), b.peer("htcondor", o.HTCondor))
 }
 
-func (b *bench) onGrid(name string, pilots, slots int, measure func() error) (err error) {
+func (b *bench) onGrid(name string, pilots, slots int, measure func() error) error {
 	shape := localgrid.DefaultShape()
-	shape.AnyUser = true
-	shape.Regions, shape.Pilots, shape.Slots = 1, pilots, slots
+	shape.Pilots, shape.Slots = pilots, slots
+	return b.onShape(name, shape, measure)
+}
+
+func (b *bench) onShape(name string, shape localgrid.Shape, measure func() error) (err error) {
+	shape.Regions, shape.AnyUser = 1, true
 	if b.grid, err = localgrid.Up(b.ctx, filepath.Join(b.Dir, name), shape, b.Tess, false); err != nil {
 		return err
 	}

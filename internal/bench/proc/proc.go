@@ -75,6 +75,16 @@ func FamilyCPUSeconds(pid int) (seconds float64) {
 	return seconds
 }
 
+// Moved is how many bytes the process's own living threads have read and written by system calls, from files and sockets alike.
+func Moved(pid int) (bytesRead, written int64) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		io, _ := thread.IO()
+		bytesRead, written = bytesRead+int64(io.RChar), written+int64(io.WChar)
+	}
+	return bytesRead, written
+}
+
 // Memory is the process's resident bytes, now and at its peak. Unlike a child's
 // rusage, the peak does not start at its parent's size.
 func Memory(pid int) (now, peak int64) {

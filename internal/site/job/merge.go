@@ -71,5 +71,6 @@ func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]
 	if err := a.runOnce(ctx, args, name); err != nil {
 		return nil, a.opts.Probe.afterMerge(ctx, a, args, err)
 	}
+	a.spool.Final = true
 	return a.spool.Collect(a.box, []string{glob.Escape(name)})
 }

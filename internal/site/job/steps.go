@@ -105,5 +105,6 @@ func (a *Attempt) collectStep(step int) ([]outputs.File, error) {
 	if err != nil || len(patterns) == 0 && a.b.GetProgram().GetDiscardFiles() {
 		return nil, err
 	}
+	a.spool.Final = a.plan.Steps() == 1 && !a.plan.Merges()
 	return a.spool.Collect(a.box, patterns)
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+	"lukechampine.com/blake3"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
@@ -35,7 +36,8 @@ type File struct {
 	Executable  bool
 	Shape       *Shape // only for state
 	Data        []byte
-	local.Stamp // if its path is set, the bytes are there and not in data
+	local.Stamp              // if its path is set, the bytes are there and not in data
+	hash        *parcel.Hash // see Spool.Final
 }
 
 // Open reads the file, from memory or from disk.
@@ -82,7 +84,11 @@ func Sources(prefix string, files []File) []parcel.Source {
 	list := make([]parcel.Source, 0, len(files))
 	for _, f := range files {
 		if f.Shape.HasBytes() {
-			list = append(list, parcel.Source{Name: prefix + f.Name, Executable: f.Executable, Open: f.Open})
+			s := parcel.Source{Name: prefix + f.Name, Executable: f.Executable, Open: f.Open}
+			if f.hash != nil {
+				s.Known = &parcel.File{Name: s.Name, Size: f.Size, Hash: *f.hash, Executable: f.Executable}
+			}
+			list = append(list, s)
 		}
 	}
 	return list
@@ -166,6 +172,9 @@ func sameBytes(a, b File) (bool, error) {
 type Spool struct {
 	Dir      string
 	Settings func() *api.Settings // the grid's current limits
+	// Final is set once what it takes is sent at once. That is hashed as it is taken, which spares its parcel a read.
+	// A step's outputs may rest for hours, and are better read again before the job says that it has succeeded.
+	Final bool
 
 	mu     sync.Mutex
 	names  int
@@ -220,6 +229,15 @@ func (s *Spool) keep(name string, f *os.File, info fs.FileInfo, link bool) (kept
 	}
 	if kept.Path, err = s.NewPath(); err != nil {
 		return kept, err
+	}
+	if s.Final {
+		sum := take
+		take = func(w io.Writer) error {
+			hasher := blake3.New(len(parcel.Hash{}), nil)
+			err := sum(io.MultiWriter(w, hasher))
+			kept.hash = new(parcel.HashFrom(hasher.Sum(nil)))
+			return err
+		}
 	}
 	// Linking the descriptor keeps the very file that was checked.
 	if link && unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", f.Fd()), unix.AT_FDCWD, kept.Path, unix.AT_SYMLINK_FOLLOW) == nil {
