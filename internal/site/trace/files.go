@@ -115,7 +115,7 @@ func (th *thread) path(p place) (path string, known bool) {
 
 // mayBeFile spares a pipeline the second stop of each call.
 func (t *tracer) mayBeFile(th *thread) bool {
-	return th.reading != reading{} || th.standardPipe() == ""
+	return th.reading != reading{} || asPipe(th.standard()) == ""
 }
 
 func (t *tracer) withinDisk(th *thread) bool {

@@ -21,12 +21,18 @@ func (f *feed) note(pipe string, now time.Time) {
 	*f = feed{pipe, now, pipe != "" && pipe == f.pipe && now.Sub(f.at) < steadyFeed}
 }
 
-// standardPipe names the pipe in a call's first argument, if that is standard input, output or error.
-func (th *thread) standardPipe() string {
-	if th.int(0) <= 2 {
-		if file := th.file(th.int(0)); strings.HasPrefix(file, "pipe:") {
-			return file
-		}
+// standard names the file in a call's first argument, if that is standard input, output or error.
+func (th *thread) standard() string {
+	if th.int(0) > 2 {
+		return ""
+	}
+	return th.file(th.int(0))
+}
+
+// asPipe returns a file's name only if it is a pipe's.
+func asPipe(file string) string {
+	if strings.HasPrefix(file, "pipe:") {
+		return file
 	}
 	return ""
 }

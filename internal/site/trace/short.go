@@ -2,6 +2,7 @@ package trace
 
 import (
 	"encoding/binary"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -87,8 +88,9 @@ func writing(names string, list buffers, when ...seccomp.Test) call {
 				t.droppedRemainder()
 			}
 			th.remainder = nil
-			th.feed.note(th.standardPipe(), time.Now())
-			return th.feed.pipe == "" || list.after(th, atomicWrite) != 0
+			file := th.standard()
+			th.feed.note(asPipe(file), time.Now())
+			return file != os.DevNull && (th.feed.pipe == "" || list.after(th, atomicWrite) != 0) // or it is whole, and no disk's
 		},
 		leave: func(t *tracer, th *thread, result int64) {
 			if t.used(th, result, 0); result <= 0 {
