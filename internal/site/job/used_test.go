@@ -3,6 +3,7 @@ package job
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,10 +96,9 @@ func TestAnInputIsReadAgainOnlyIfTheTracerCouldNotCheckIt(t *testing.T) {
 	for read, again := range map[string]bool{
 		"os.read(f, 9); os.pread(f, 5, 3); os.sendfile(1, f, None, 2)": false,
 		"mmap.mmap(f, 0, prot=mmap.PROT_READ)[:]":                      true,
-		"ctypes.CDLL(None).ioctl(1, 0x40049409, f)":                    true, // FICLONE
 	} {
 		t.Run(read, func(t *testing.T) {
-			r, b := newTracedRotting(t), shell(`python3 -c 'import ctypes, mmap, os, sys; f = os.open(sys.argv[1], 0); `+read+`' $1 || exit; `+pause, "{input}")
+			r, b := newTracedRotting(t), shell(`python3 -c 'import mmap, os, sys; f = os.open(sys.argv[1], 0); `+read+`' $1 || exit; `+pause, "{input}")
 			b.Inputs = []*api.Input{r.input("a", "thirteen long")}
 			o := r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) })
 			if again {
@@ -110,16 +110,21 @@ func TestAnInputIsReadAgainOnlyIfTheTracerCouldNotCheckIt(t *testing.T) {
 	}
 }
 
-func TestNoReadOfAnInputOrOfSoftwarePassesTheKernelsCacheBy(t *testing.T) {
+func TestNoFileThatAProgramIsGivenReachesItPastTheKernelsCache(t *testing.T) {
 	needsPython(t)
-	r, b := newTracedRotting(t), shell(`python3 -c 'import fcntl, os, sys
-for name in sys.argv[1], "/opt/env/table":
+	r, b := newTracedRotting(t), shell(`sleep 0.05; echo >own; python3 -c 'import errno, fcntl, os, sys
+FICLONE = 0x40049409
+for name in sys.argv[1], "/opt/env/table", "sent", "own":
 	opened, changed = os.open(name, os.O_DIRECT), os.open(name, 0)
 	fcntl.fcntl(changed, fcntl.F_SETFL, os.O_DIRECT)
-	print([fcntl.fcntl(f, fcntl.F_GETFL) & os.O_DIRECT for f in (opened, changed)])' $1`, "{input}")
-	if f, err := os.OpenFile(filepath.Join(t.TempDir(), "f"), os.O_CREATE|os.O_WRONLY|unix.O_DIRECT, 0o600); err != nil || f.Close() != nil {
-		t.Skip(err)
+	try: refused = fcntl.ioctl(os.open("clone", os.O_CREAT | os.O_WRONLY), FICLONE, opened)
+	except OSError as e: refused = e.errno == errno.EXDEV
+	print(*(int(fcntl.fcntl(f, fcntl.F_GETFL) & os.O_DIRECT != 0) for f in (opened, changed)), int(refused))' $1; rm own clone`, "{input}")
+	var disk unix.Statfs_t
+	if unix.Statfs(t.TempDir(), &disk) != nil || !slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC}, disk.Type) {
+		t.Skip("this file system may lack O_DIRECT, or dates of birth")
 	}
-	b.Inputs, b.Software = []*api.Input{r.input("a", "bytes")}, &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "bytes"})}
-	r.run(b).gives(map[string]string{"stdout": "[0, 0]\n[0, 0]\n"})
+	b.Inputs, b.Bundle = []*api.Input{r.input("a", "bytes")}, r.tree(map[string]string{"sent": "bytes"})
+	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "bytes"})}
+	r.run(b).gives(map[string]string{"stdout": "0 0 1\n0 0 1\n0 0 1\n1 1 0\n"})
 }

@@ -32,15 +32,16 @@ type scope struct {
 	closes  bool // a network's file system may tell of a failed write only then
 	maps    bool // those that ask for memory
 	inputs  bool // those that get a file's bytes without reading it
+	clones  bool // those that may share a file's blocks
 }
 
 func (s scope) covers(o scope) bool {
-	return (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps) && (s.inputs || !o.inputs)
+	return (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps) && (s.inputs || !o.inputs) && (s.clones || !o.clones)
 }
 
 //nolint:gochecknoglobals // they are built once
 var calls = sync.OnceValue(func() []call {
-	return slices.Concat(fileCalls(), usedCalls(), verifyCalls(), timeoutCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
+	return slices.Concat(cachedCalls(), fileCalls(), usedCalls(), verifyCalls(), timeoutCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
 })
 
 // filter stops at the scope's calls, and tells the tracer the index of each.

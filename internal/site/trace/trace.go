@@ -342,6 +342,7 @@ type tracer struct {
 	ledger  *ledger
 	objects objects
 	places  map[string]*placeState // in the software
+	began   time.Time
 	input   *input
 	pages   []byte // of that, as they are checked
 
@@ -366,6 +367,7 @@ type thread struct {
 	awaits  readiness
 	unmuted *set // its own mask of signals, while it has the tracer's
 
+	refused   bool // that call is to fail
 	reading   reading
 	remainder *remainder // of its last call
 	finishing *finishing
@@ -375,8 +377,8 @@ type thread struct {
 
 func newTracer(opts Options, p Program) *tracer {
 	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
-	t.scope = scope{objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != ""}
-	t.places = map[string]*placeState{}
+	t.scope = scope{objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != "", clones: mayClone(p.Dir)}
+	t.began, t.places = time.Now(), map[string]*placeState{}
 	for _, name := range opts.Searched {
 		t.follow(t.self, name, true)
 	}

@@ -19,7 +19,7 @@ import (
 // before the program goes on, while the kernel still has those pages. The program's own buffer will not do: its threads may share that.
 //
 // The invariant: unless Unchecked has been told, every byte that a program has got of a file with sums has been held to them.
-// The caller then need not read the file again. A map, a clone, or a read from a place that is in doubt is Unchecked.
+// The caller then need not read the file again. A map, or a read from a place that is in doubt, is Unchecked.
 
 // block is how many bytes have one sum.
 const block = 16 << 10
@@ -69,45 +69,14 @@ func SumsName(path string) (string, error) {
 }
 
 func verifyCalls() []call {
-	direct := []seccomp.Test{seccomp.Is(1, unix.F_SETFL), seccomp.Has(2, unix.O_DIRECT)}
 	return []call{
-		{names: strings.Fields("fcntl fcntl64"), when: direct, leave: func(t *tracer, th *thread, _ int64) { t.keepCached(th, th.int(0)) }},
-		{names: strings.Fields("ioctl"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Is(1, unix.FICLONE)}, enter: func(t *tracer, th *thread) bool {
-			t.unchecked(th, th.int(2), "a clone")
-			return false
-		}},
-		{names: strings.Fields("ioctl"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Is(1, unix.FICLONERANGE)}, enter: func(t *tracer, th *thread) bool {
-			t.unchecked(th, int(peek[int32](th, th.args[2])), "a clone")
-			return false
-		}},
 		// These come before the rule for a site's limit on memory, and so do its work too. An i386 program's mmap has its arguments in memory.
 		{names: strings.Fields("mmap mmap2"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Not(seccomp.Has(3, unix.MAP_ANONYMOUS))}, enter: func(t *tracer, th *thread) bool {
-			t.unchecked(th, th.int(4), "a map")
+			if th.narrow || t.inputAt(th, th.int(4)) != nil {
+				t.tell(Unchecked, "a map")
+			}
 			return t.scope.maps
 		}, leave: on(unix.ENOMEM, (*tracer).noMemory)},
-	}
-}
-
-// unchecked is for a call by which a program can get an open file's bytes unseen.
-func (t *tracer) unchecked(th *thread, fd int, what string) {
-	if th.narrow || t.inputAt(th, fd) != nil {
-		t.tell(Unchecked, "%s", what)
-	}
-}
-
-// keepCached takes O_DIRECT from an open file of the inputs or the software. Its reads give the same bytes, and now from pages that can be checked.
-func (t *tracer) keepCached(th *thread, fd int) {
-	if t.inputAt(th, fd) == nil && !t.inSoftware(th.file(fd)) {
-		return
-	}
-	file, err := th.borrow(fd)
-	if err == nil {
-		defer unix.Close(file)
-		flags, _ := unix.FcntlInt(uintptr(file), unix.F_GETFL, 0) // cannot fail
-		_, err = unix.FcntlInt(uintptr(file), unix.F_SETFL, flags&^unix.O_DIRECT)
-	}
-	if err != nil {
-		t.tell(Unchecked, "O_DIRECT: %v", err)
 	}
 }
 
