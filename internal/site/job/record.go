@@ -147,6 +147,29 @@ func (a *Attempt) startProbation() {
 	})
 }
 
+// watchSoftware checks each entry soon after the program has first used it, and ends a run that has met damage.
+// A page that the device has given wrongly is still in memory then, and may not be hours later.
+func (a *Attempt) watchSoftware(done <-chan struct{}, kill func(error)) {
+	look := time.NewTicker(time.Second)
+	defer look.Stop()
+	for checked := 0; ; {
+		select {
+		case <-done:
+			return
+		case <-look.C:
+		}
+		if used, _ := a.box.SoftwareUsed(); len(used) > checked {
+			check := a.setup.software.CheckUsedLater(used[checked:])
+			checked = len(used)
+			go func() { // the run's end does not wait for it, and its probation hears of any damage too
+				if err := check(); errors.Is(err, local.ErrDamaged) {
+					kill(err)
+				}
+			}()
+		}
+	}
+}
+
 // skewOf returns how long after a program's end its sandbox may yet learn of a signal that has reached it.
 func skewOf(box *workdir.Box) time.Duration {
 	if box.Traces() {

@@ -112,6 +112,9 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		}
 	})
 	watching.Go(func() { a.watchMounts(w.done, kill) })
+	if a.setup.software != nil {
+		watching.Go(func() { a.watchSoftware(w.done, kill) })
+	}
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	result, err := carryOut(ctx, sandbox.Command{
 		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Until: until,

@@ -56,6 +56,12 @@ func TestEveryWayToAFileOfTheSoftwareIsChecked(t *testing.T) {
 	}
 }
 
+func TestALongRunEndsSoonAfterItHasReadRottenSoftware(t *testing.T) {
+	r, b := newTracedRotting(t), shell(pause+"cat /opt/env/table; exec sleep 600")
+	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
+	r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+}
+
 func TestABinarysLoaderIsChecked(t *testing.T) {
 	const usual, own = "/lib64/ld-linux-x86-64.so.2", "/opt/env/its-own-loader.so2"
 	program, _ := os.ReadFile("/bin/true")

@@ -96,7 +96,7 @@ func (c *Sandbox) SoftwareUsed() (_ []Used, known bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.update()
-	return u.all, u.listed && u.lacks(trace.Unlisted)
+	return slices.Clip(u.all), u.listed && u.lacks(trace.Unlisted)
 }
 
 // ReadsChecked reports whether every byte that the last program has had by now of an input was held to the sums given to CheckReads.
