@@ -36,7 +36,7 @@ type passingBlock struct {
 
 type passingRecord struct {
 	passingBlock
-	sealed []byte
+	bytes []byte
 	// keepUntil is zero once it has been read.
 	keepUntil time.Time
 }
@@ -106,7 +106,7 @@ func (p *passthrough) read(f *file, first, end int64, buf *sealed.Buffer) sealed
 		if r == nil {
 			break
 		}
-		records.Bytes, r.keepUntil = append(records.Bytes, r.sealed...), time.Time{}
+		records.Bytes, r.keepUntil = append(records.Bytes, r.bytes...), time.Time{}
 	}
 	return records
 }

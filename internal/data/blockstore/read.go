@@ -29,12 +29,8 @@ func (h *Handle) Read(first, end int64, buf *sealed.Buffer) (sealed.Records, err
 		place, count = seg.place(first)
 	}
 	if count == 0 {
-		records, known := s.passthrough.read(f, first, end, buf), f.File
-		s.mu.Unlock()
-		if records.End > first {
-			h.deriveKey(known)
-		}
-		return records, nil
+		defer s.mu.Unlock()
+		return s.passthrough.read(f, first, end, buf), nil
 	}
 	count = min(count, end-first)
 	from, to := seg.span(first, count, place)
@@ -61,8 +57,14 @@ func (h *Handle) Read(first, end int64, buf *sealed.Buffer) (sealed.Records, err
 		s.discard(seg)
 		return none, nil
 	}
-	h.deriveKey(known)
-	good := h.key.Intact(f.Size, sealed.Records{First: first, End: first + count, Bytes: buf[:n], Wide: wide})
+	if h.stored.File.Hash.IsZero() {
+		h.stored = sealed.Stored{File: known, Secret: s.secret}
+	}
+	intact := h.stored.Intact
+	if wide {
+		intact = h.stored.IntactWide
+	}
+	good := intact(first, first+count, buf[:n])
 	if good.End > first {
 		h.refused, h.garbled = 0, 0
 	}
@@ -105,15 +107,6 @@ func (h *Handle) Preload(first, end int64) (until int64, wait func()) {
 
 // Failures returns how many reads since the last good one the disk has refused, and how many it has answered with wrong bytes.
 func (h *Handle) Failures() (refused, garbled int) { return h.refused, h.garbled }
-
-func (h *Handle) deriveKey(known content.File) {
-	if h.key == (sealed.Key{}) {
-		h.key = sealed.FileKey(h.store.secret, known)
-	}
-}
-
-// Key opens the records that Read has returned.
-func (h *Handle) Key() sealed.Key { return h.key }
 
 func (h *Handle) openSegment(seg *segment) error {
 	if h.open == seg {

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"crypto/sha256"
 	"runtime"
 	"slices"
 
@@ -131,15 +130,14 @@ func (s *Store) RankOf(id uint64) api.Rank {
 }
 
 // CopyOf opens a copy of a file that another store has, or returns nil if its hash is not known yet.
-// The copy has the same records, so one that was made under another key counts as another file's, and is dropped.
 func (s *Store) CopyOf(h *Handle) *Handle {
 	known := h.Content()
 	if known.Hash.IsZero() {
 		return nil
 	}
-	h.deriveKey(known)
-	c := s.File(h.file.id, content.File{Size: known.Size, Hash: sha256.Sum256(append([]byte("copy"), h.key[:]...))})
-	c.key = h.key
+	stored := sealed.Stored{File: known, Secret: h.store.secret}
+	c := s.File(h.file.id, content.File{Size: known.Size, Hash: stored.CopyHash()})
+	c.stored = stored
 	return c
 }
 
@@ -162,7 +160,7 @@ func (h *Handle) Replaced() bool {
 	return h.file.replaced
 }
 
-// Write stores records that are not wide, and are under the file's key.
+// Write stores records.
 func (w *Writer) Write(r sealed.Records) (err error) {
 	for err == nil && r.First < r.End {
 		err = w.write(&r)

@@ -4,7 +4,7 @@
 // unit of eviction. Its blocks lie in the order in which they were asked for, so a file of
 // which a tenth was read takes a tenth of the room.
 //
-// No block is ever synced. Each is stored as a sealed record, whose checksum also covers
+// No block is ever synced. Each is stored as a record, whose checksum also covers
 // its file and its own number, and is checked on every read; so whatever a crash or a
 // bad disk leaves behind costs a fetch, never a wrong byte. The index is only a hint.
 package blockstore
@@ -139,7 +139,7 @@ func load(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	}
 	s.index = &index{store: s, path: filepath.Join(dir, "index"), wake: make(chan struct{}, 1)}
 	var err error
-	if s.secret, err = loadSecret(dir, s.index.path); err != nil {
+	if s.secret, err = loadSecret(dir); err != nil {
 		return nil, err
 	}
 	return s, s.index.load()
@@ -166,9 +166,9 @@ type Handle struct {
 	store *Store
 	file  *file
 	// The segment read last stays open, which keeps the kernel's read-ahead going.
-	open *segment
-	fd   int
-	key  sealed.Key // set by the first read
+	open   *segment
+	fd     int
+	stored sealed.Stored // set by the first read
 	// These count the reads since the last good one that the disk refused, or answered with wrong bytes.
 	refused, garbled int
 	intended         int64 // by Intend

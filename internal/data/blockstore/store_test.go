@@ -90,7 +90,16 @@ func (f testFile) held(t *testing.T, s *Store) (held int64) {
 	for i, end := int64(0), content.Blocks(f.size); i < end; {
 		got, err := h.Read(i, end, buf)
 		must(t, err)
-		if !bytes.Equal(got.Bytes, f.records(h.Key(), i, got.End, got.Wide)) {
+		var plain, split sealed.Records // a wide record gives its blocks their true proofs
+		for at := i; at < got.End; at++ {
+			plain.Add(f.content(), f.block(at))
+		}
+		for at := i; at < got.End && !bytes.Equal(got.Bytes, plain.Bytes); at++ {
+			for b := range f.wide(at).Blocks(f.size, at, at+1) {
+				split.Add(f.content(), b)
+			}
+		}
+		if !bytes.Equal(got.Bytes, plain.Bytes) && !bytes.Equal(got.Bytes, split.Bytes) {
 			t.Fatalf("file %d: blocks %d to %d are wrong", f.id, i, got.End)
 		}
 		i, held = max(got.End, i+1), held+got.End-i
@@ -98,19 +107,12 @@ func (f testFile) held(t *testing.T, s *Store) (held int64) {
 	return held
 }
 
-func (f testFile) records(key sealed.Key, first, end int64, wide bool) (records []byte) {
-	if wide && first < end {
-		first, end = content.Widen(f.size, first, end)
+// wide is the wide block that has a block.
+func (f testFile) wide(block int64) (w content.Wide) {
+	for first, end := content.Widen(f.size, block, block+1); first < end; first++ {
+		w.Add(f.size, f.block(first))
 	}
-	cipher, w := key.Cipher(f.content()), content.Wide{}
-	for i := first; i < end; i++ {
-		if !wide {
-			records = cipher.Seal(records, f.block(i))
-		} else if w.Add(f.size, f.block(i)) {
-			records = cipher.SealWide(records, w)
-		}
-	}
-	return records
+	return w
 }
 
 func regularFiles(dir string) []string {
@@ -238,20 +240,6 @@ func TestDamageToTheIndexLosesOnlyItsEntry(t *testing.T) {
 		t.Errorf("%d of 20 files are left", held)
 	}
 	waittest.Until(t, "the orphan's removal", func() bool { return len(regularFiles(dir)) == 19+1 })
-}
-
-func TestDamagedSecretEmptiesTheStore(t *testing.T) {
-	dir, f := t.TempDir(), testFile{1, 100}
-	s := open(t, dir, 1<<30)
-	must(t, f.fillAll(s))
-	s.Close()
-	must(t, os.WriteFile(filepath.Join(dir, "secret.v1"), make([]byte, 64), 0o600))
-	s = open(t, dir, 1<<30)
-	defer s.Close()
-	s.Retell()
-	if ids, _, _, _ := changes(s, 10); len(ids) > 0 || f.held(t, s) > 0 {
-		t.Error("blocks that no reader could open are still held")
-	}
 }
 
 func TestEvictionFollowsRanksThenUse(t *testing.T) {

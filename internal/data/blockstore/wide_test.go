@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
 	"os"
@@ -9,6 +11,7 @@ import (
 
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/data/sealed/sealedtest"
 )
 
 // wideEntry is an entry of an earlier release's index, for a segment whose nonce is 9.
@@ -35,10 +38,11 @@ func TestWhatEarlierReleasesStoredIsServedAndCompleted(t *testing.T) {
 		dir := t.TempDir()
 		s := open(t, dir, 1<<40)
 		s.Close()
+		key := f.oldKey(t, dir)
 		var records []byte
 		for i, wide := range []int64{60, 61, 62, 5, 6, 100, 20, 21} {
 			records = append(records, make([]byte, i*sealed.WideRecordLen(f.size, 0)-len(records))...)
-			records = append(records, f.records(sealed.FileKey(s.secret, f.content()), n*wide, n*wide+1, true)...)
+			records = append(records, key.WideRecord(f.wide(n*wide))...)
 		}
 		records[len(records)-100] ^= 1 // and 21 is about to be
 		must(t, os.WriteFile(dir+"/segments/7-0-9", records, 0o600))
@@ -62,10 +66,11 @@ func TestEverySegmentThatAnEarlierReleaseStoredIsKept(t *testing.T) {
 	f, dir := testFile{7, 2049 * content.WideSize}, t.TempDir()
 	s := open(t, dir, 1<<40)
 	s.Close()
+	key := f.oldKey(t, dir)
 	var index []byte
 	for name, first := range map[string]int64{"7-0-9": 0, "7-400-9": 1024, "7-800-9": 2048} {
 		index = append(index, f.wideEntry(0x7e02, uint32(first), held)...)
-		must(t, os.WriteFile(dir+"/segments/"+name, f.records(sealed.FileKey(s.secret, f.content()), n*first, n*first+1, true), 0o600))
+		must(t, os.WriteFile(dir+"/segments/"+name, key.WideRecord(f.wide(n*first)), 0o600))
 	}
 	must(t, os.WriteFile(dir+"/index", index, 0o600))
 	for start := range 2 {
@@ -75,5 +80,40 @@ func TestEverySegmentThatAnEarlierReleaseStoredIsKept(t *testing.T) {
 			t.Errorf("start %d: %d blocks are held, want %d", start, got, 3*n)
 		}
 		s.Close()
+	}
+}
+
+// oldKey gives dir a secret, as releases up to 0.8 did.
+func (f testFile) oldKey(t *testing.T, dir string) sealedtest.Key {
+	secret := bytes.Repeat([]byte{7}, 32)
+	sum := sha256.Sum256(secret)
+	must(t, os.WriteFile(dir+"/secret.v1", slices.Concat(secret, sum[:]), 0o600))
+	return sealedtest.FileKey(secret, f.content())
+}
+
+func TestSealedRecordsAreServedAmongPlainOnes(t *testing.T) {
+	f, dir := testFile{7, 20*block + 5}, t.TempDir()
+	s := open(t, dir, 1<<30)
+	must(t, f.fillAll(s))
+	s.Close()
+	key, path := f.oldKey(t, dir), regularFiles(dir)[0]
+	records, err := os.ReadFile(path)
+	must(t, err)
+	for _, i := range []int{0, 1, 5, 6, 20} {
+		copy(records[i*sealed.RecordLen(f.size, 0):], key.Record(f.size, f.block(int64(i))))
+	}
+	records[5*sealed.RecordLen(f.size, 0)+100] ^= 1
+	must(t, os.WriteFile(path, records, 0o600))
+	for _, want := range []int64{20, 17} { // the second time, its secret is gone
+		s = open(t, dir, 1<<30)
+		if got := f.held(t, s); got != want {
+			t.Errorf("%d blocks are held, want %d", got, want)
+		}
+		must(t, f.fillAll(s))
+		if got := f.held(t, s); got != 21 {
+			t.Errorf("%d blocks are held once the others have come again", got)
+		}
+		s.Close()
+		must(t, os.WriteFile(dir+"/secret.v1", nil, 0o600))
 	}
 }

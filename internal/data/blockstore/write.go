@@ -23,9 +23,8 @@ type Writer struct {
 	from, to int64    // the range of the segment's file that holds the run
 	out      *os.File
 	known    content.File
-	cipher   *sealed.Cipher // for known
 	buf      *sealed.Buffer // nil if nothing waits for Flush
-	sealed   sealed.Records // what does
+	records  sealed.Records // what does
 }
 
 // mostAhead is the most that is given places at once, if the room is free.
@@ -143,7 +142,7 @@ func allocate(f *os.File, offset, length int64) error {
 	return os.NewSyscallError("fallocate", err)
 }
 
-// Put seals the run's next block, which has been verified against file. Flush must follow within content.BatchBlocks blocks.
+// Put takes the run's next block, which has been verified against file. Flush must follow within content.BatchBlocks blocks.
 func (w *Writer) Put(file content.File, b content.Block) error {
 	if file != w.known {
 		s := w.store
@@ -156,13 +155,13 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 		if known != file.Hash {
 			return fmt.Errorf("got hash %s for a file known as %s: %w", file.Hash, known, content.ErrCorrupt)
 		}
-		w.known, w.cipher = file, sealed.FileKey(s.secret, file).Cipher(file)
+		w.known = file
 	}
 	if w.buf == nil {
 		w.buf = w.store.buffers.Get().(*sealed.Buffer)
-		w.sealed = sealed.Records{First: b.Index, Bytes: w.buf[:0]}
+		w.records = sealed.Records{First: b.Index, Bytes: w.buf[:0]}
 	}
-	w.sealed.End, w.sealed.Bytes = b.Index+1, w.cipher.Seal(w.sealed.Bytes, b)
+	w.records.Add(file, b)
 	return nil
 }
 
@@ -173,7 +172,7 @@ func (w *Writer) Flush() error {
 	}
 	defer w.store.buffers.Put(w.buf)
 	w.buf = nil
-	return w.Write(w.sealed)
+	return w.Write(w.records)
 }
 
 // write stores as many of r as lie together, and takes them off it.

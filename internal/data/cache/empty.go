@@ -26,7 +26,7 @@ func (c *Cache) serveEmpty(ctx context.Context, entry *api.File, reply *sealed.R
 	for i, server := range servers {
 		err := c.awaitReady(u, server, entry, f, lastHope(entry, servers, i))
 		if err == nil {
-			reply.Begin(content.FileOf(entry), sealed.Key{}, 0)
+			reply.Begin(content.FileOf(entry), 0)
 			return reply.Send(sealed.Records{})
 		}
 		refused, reasons = refused && errors.Is(err, content.ErrUnavailable), append(reasons, fmt.Sprintf("origin %s: %v", server.GetName(), err))

@@ -56,15 +56,13 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 	return c.eachOpened(ctx, file, req.First, asked, out.Block)
 }
 
-// eachOpened decrypts the stored records, which are under this cache's own key, and proves each block before it is used.
+// eachOpened proves each stored block before it is used.
 func (c *Cache) eachOpened(ctx context.Context, file *disks.File, at, end int64, use func(content.Block) error) error {
-	var cipher *sealed.Cipher
+	var verifier content.Verifier
 	for at < end {
 		next, err := file.Read(func() context.Context { return ctx }, at, end, func(records sealed.Records) error {
-			if cipher == nil {
-				cipher = file.Key().Cipher(file.Content())
-			}
-			return cipher.Open(records, use)
+			verifier.File = file.Content()
+			return records.Blocks(&verifier, use)
 		})
 		if err != nil {
 			return err

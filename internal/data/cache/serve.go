@@ -110,7 +110,7 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply,
 		}
 		if !begun {
 			begun = true
-			reply.Begin(r.file.Content(), r.file.Key(), r.missed)
+			reply.Begin(r.file.Content(), r.missed)
 		}
 		err := reply.Send(records)
 		sends.Add(1)

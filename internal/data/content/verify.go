@@ -46,8 +46,7 @@ type Verifier struct {
 	File
 	next  int64 // the block after the last good one; 0 if there is none
 	proof [MaxProofLen]byte
-	path  [maxDepth]Hash    // its ancestors, from its leaf up
-	split [MaxProofLen]byte // the proof that Split is making
+	path  [maxDepth]Hash // its ancestors, from its leaf up
 }
 
 // Verify returns ErrCorrupt unless b is the file's block number b.Index.

@@ -2,6 +2,7 @@ package content
 
 import (
 	"fmt"
+	"iter"
 )
 
 // A wide block is four blocks, or fewer at a file's end. Caches of release 0.6 stored these.
@@ -57,14 +58,8 @@ func (v *Verifier) Split(w Wide, first, end int64, use func(Block) error) error 
 	if w.Index < 0 || w.Index >= Blocks(v.Size) || w.Index%WideBlocks != 0 || len(w.Data) != WideLen(v.Size, w.Index) || len(w.Proof) != WideProofLen(v.Size) {
 		return fmt.Errorf("the wide block at %d does not fit a file of %d bytes: %w", w.Index, v.Size, ErrCorrupt)
 	}
-	t := hashWide(v.Size, w.Index, w.Data)
-	copy(v.split[wideLevels*hashSize:], w.Proof)
-	for index := max(first, w.Index); index < min(end, w.Index+WideBlocks, Blocks(v.Size)); index++ {
-		i := index - w.Index
-		copy(v.split[:], t[i^1][:])
-		copy(v.split[hashSize:], t[WideBlocks+(i/2^1)][:])
-		b := Block{index, v.split[:ProofLen(v.Size)], w.Data[i*BlockSize:][:BlockLen(v.Size, index)]}
-		if err := v.verifyLeaf(b, t[i]); err != nil {
+	for b, leaf := range w.Blocks(v.Size, first, end) {
+		if err := v.verifyLeaf(b, leaf); err != nil {
 			return err
 		}
 		if err := use(b); err != nil {
@@ -72,6 +67,23 @@ func (v *Verifier) Split(w Wide, first, end int64, use func(Block) error) error 
 		}
 	}
 	return nil
+}
+
+// Blocks yields those of w's blocks that lie in [first, end), unverified, and their hashes. Each one's Proof is reused afterwards.
+func (w Wide) Blocks(size, first, end int64) iter.Seq2[Block, Hash] {
+	return func(yield func(Block, Hash) bool) {
+		var proof [MaxProofLen]byte
+		t := hashWide(size, w.Index, w.Data)
+		copy(proof[wideLevels*hashSize:], w.Proof)
+		for index := max(first, w.Index); index < min(end, w.Index+WideBlocks, Blocks(size)); index++ {
+			i := index - w.Index
+			copy(proof[:], t[i^1][:])
+			copy(proof[hashSize:], t[WideBlocks+(i/2^1)][:])
+			if !yield(Block{index, proof[:ProofLen(size)], w.Data[i*BlockSize:][:BlockLen(size, index)]}, t[i]) {
+				return
+			}
+		}
+	}
 }
 
 // Add copies the next block of a file of the given size into w, and reports whether w is now whole. The block after that starts it afresh.

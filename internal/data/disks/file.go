@@ -33,9 +33,8 @@ var (
 // It may be used by one goroutine at a time.
 type File struct {
 	id       uint64
-	stripes  []place            // one, unless it is spread
-	flash    place              // it has no disk if none is in use, and no handle if the file's hash was not known
-	keyed    *blockstore.Handle // under whose key it is read
+	stripes  []place // one, unless it is spread
+	flash    place   // it has no disk if none is in use, and no handle if the file's hash was not known
 	intended int64
 
 	// If it is spread:
@@ -88,7 +87,7 @@ func (s *Set) stored(id uint64, open func(*disk) *blockstore.Handle) *File {
 
 func (s *Set) opened(id uint64, d *disk, h *blockstore.Handle) *File {
 	s.files.Add(1)
-	f := &File{id: id, keyed: h, stripes: []place{{disk: d, usable: d.whileUsable(), handle: h}}}
+	f := &File{id: id, stripes: []place{{disk: d, usable: d.whileUsable(), handle: h}}}
 	if d := s.flash.home(id, 0); d != nil {
 		f.flash = place{disk: d, usable: d.whileUsable(), handle: d.CopyOf(h)}
 	}
@@ -105,9 +104,6 @@ func (f *File) Close() {
 		f.flash.handle.Close()
 	}
 }
-
-// Key opens the records that Read has given.
-func (f *File) Key() sealed.Key { return f.keyed.Key() }
 
 // Store is that of the disk on which a block lies.
 func (f *File) Store(block int64) *blockstore.Store {
@@ -151,7 +147,7 @@ func (f *File) Read(waiting func() context.Context, first, end int64, use func(s
 	if f.disks != nil {
 		return f.readSpread(waiting, first, end, use)
 	}
-	if p := &f.flash; p.handle != nil && p.usable.Err() == nil && !f.keyed.Replaced() {
+	if p := &f.flash; p.handle != nil && p.usable.Err() == nil && !f.stripes[0].handle.Replaced() {
 		if lacks, _ := p.handle.Missing(first, first+1); lacks > first {
 			counted := func(r sealed.Records) error {
 				p.disk.set.flashBytes.Add(content.Bytes(f.Content().Size, r.First, r.End))

@@ -125,19 +125,10 @@ func (f *File) copyRun(ctx context.Context, at, end int64, need blockstore.Need)
 		defer f.flash.disk.set.copiedBytes.Add(content.Bytes(known.Size, r.First, r.End))
 		return w.onDisk(func() error { return w.Write(r) })
 	}
-	narrowed := func(r sealed.Records) error {
-		if !r.Wide {
-			return write(r)
-		}
-		cipher := f.Key().Cipher(known)
-		return cipher.Open(r, func(b content.Block) error {
-			return write(sealed.Records{First: b.Index, End: b.Index + 1, Bytes: cipher.Seal(nil, b)})
-		})
-	}
 	err = w.Prepare()
 	for before := int64(-1); err == nil && at > before && at < end; {
 		before = at
-		at, err = f.stripes[0].read(func() context.Context { return ctx }, at, end, narrowed)
+		at, err = f.stripes[0].read(func() context.Context { return ctx }, at, end, write)
 	}
 	return err
 }

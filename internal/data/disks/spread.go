@@ -156,7 +156,7 @@ func (f *File) Hold(selections []uint64, runs iter.Seq2[int64, int64]) bool {
 	return true
 }
 
-// readSpread is Read. Each disk seals under a key of its own, and a reader is given only that of the first.
+// readSpread is Read.
 func (f *File) readSpread(waiting func() context.Context, first, end int64, use func(sealed.Records) error) (next int64, err error) {
 	p, end := f.at(first, end)
 	defer func() {
@@ -165,22 +165,10 @@ func (f *File) readSpread(waiting func() context.Context, first, end int64, use 
 		}
 	}()
 	return p.read(waiting, first, end, func(r sealed.Records) error {
-		if f.keyed == nil || f.keyed == p.handle {
-			f.keyed = p.handle
-			return use(r)
-		}
-		known, again := p.handle.Content(), sealed.Records{First: r.First, End: r.End}
-		if known != f.keyed.Content() { // the next opening drops one of them
+		if p.handle.Content() != f.Content() { // the next opening drops one of them
 			return blockstore.ErrReplaced
 		}
-		to := f.Key().Cipher(known)
-		if err := p.handle.Key().Cipher(known).Open(r, func(b content.Block) error {
-			again.Bytes = to.Seal(again.Bytes, b)
-			return nil
-		}); err != nil {
-			return err
-		}
-		return use(again)
+		return use(r)
 	})
 }
 

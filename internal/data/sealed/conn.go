@@ -56,7 +56,7 @@ func (c *conn) ask(f Fetch, room *room) (*receiver, error) {
 		f.Missed(min(missed*content.BlockSize, file.Size))
 	}
 	first := f.Request.GetFirst()
-	return &receiver{conn: c, room: room, file: file, cipher: Key(message[hashEnd:]).Cipher(file), at: first, end: first + f.Request.GetCount()}, nil
+	return &receiver{conn: c, room: room, verifier: content.Verifier{File: file}, sealer: key(message[hashEnd:]).sealer(file.Size), at: first, end: first + f.Request.GetCount()}, nil
 }
 
 // next skips heartbeats, and returns the next message, which lies in room.out, or nil if a record comes next.
@@ -66,7 +66,7 @@ func (c *conn) next(room *room) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if tag == recordTag || tag == wideTag {
+		if tag == sealedTag || tag == wideTag {
 			return nil, room.in.UnreadByte()
 		}
 		if tag != messageTag {

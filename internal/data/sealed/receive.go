@@ -41,12 +41,12 @@ func newRoom() *room { return &room{in: bufio.NewReaderSize(nil, len(Buffer{})),
 // receiver takes the part of a reply that holds blocks [at, end).
 type receiver struct {
 	*room
-	conn    *conn
-	file    content.File
-	cipher  *Cipher
-	at, end int64
-	follows bool // as Reply's
-	batch   Batch
+	conn     *conn
+	verifier content.Verifier
+	sealer   *sealer
+	at, end  int64
+	follows  bool // the last record was of the block before the next, and not wide
+	batch    Batch
 }
 
 // receive delivers every good block before the first error. No block waits for one that has yet to arrive.
@@ -57,7 +57,7 @@ func (r *receiver) receive(deliver func(Batch) error) error {
 		} else if message != nil {
 			return fmt.Errorf("the reply has a message in place of a block: %w", content.ErrCorrupt)
 		}
-		r.batch = Batch{r.file, r.at, r.out[:0], r.proofs[:0]}
+		r.batch = Batch{r.verifier.File, r.at, r.out[:0], r.proofs[:0]}
 		err := r.open()
 		for err == nil && r.hasArrived() {
 			err = r.open()
@@ -85,13 +85,13 @@ func (r *receiver) hasArrived() bool {
 func (r *receiver) upcoming() (length int, blocks int64) {
 	switch tag, _ := r.in.Peek(1); {
 	case tag[0] == wideTag:
-		return WideRecordLen(r.file.Size, r.at-r.at%content.WideBlocks), content.WideBlocks
-	case tag[0] != recordTag:
+		return WideRecordLen(r.verifier.Size, r.at-r.at%content.WideBlocks), content.WideBlocks
+	case tag[0] != sealedTag:
 		return 0, 0
 	case r.follows:
-		return headLen(r.file.Size, r.at), 1
+		return headLen(r.verifier.Size, r.at), 1
 	}
-	return RecordLen(r.file.Size, r.at), 1
+	return RecordLen(r.verifier.Size, r.at), 1
 }
 
 // open adds the next record's blocks to the batch.
@@ -103,13 +103,20 @@ func (r *receiver) open() error {
 	}
 	_, _ = r.in.Discard(length) // it is in the buffer, and stays there until the next read
 	if r.follows = blocks == 1; !r.follows {
-		return r.cipher.openWide(record, r.at, r.end, func(b content.Block) error {
+		w, err := r.sealer.openWide(record, r.at)
+		if err != nil {
+			return err
+		}
+		return r.verifier.Split(w, r.at, r.end, func(b content.Block) error {
 			copy(r.out[len(r.batch.Data):], b.Data)
 			r.add(b)
 			return nil
 		})
 	}
-	b, err := r.cipher.open(r.out[len(r.batch.Data):], record, r.at)
+	b, err := r.sealer.open(r.out[len(r.batch.Data):], record, r.at)
+	if err == nil {
+		err = r.verifier.Verify(b)
+	}
 	if err == nil {
 		r.add(b)
 	}

@@ -14,10 +14,11 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed/sealedtest"
 )
 
-// sealAll returns the records of a file, with proofs got by fetching it as from an origin.
-func sealAll(t *testing.T, data []byte) (file content.File, key Key, records [][]byte) {
+// recordsOf returns the records of a file, with proofs got by fetching it as from an origin.
+func recordsOf(t *testing.T, data []byte) (file content.File, records [][]byte) {
 	tree, err := content.BuildTree(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		t.Fatal(err)
@@ -28,15 +29,16 @@ func sealAll(t *testing.T, data []byte) (file content.File, key Key, records [][
 	}))
 	origin := httptest.NewTLSServer(mux)
 	defer origin.Close()
-	key = FileKey([]byte("secret"), tree.File)
 	fetch := content.Fetch{Address: origin.Listener.Addr().String(), File: tree.File, Count: content.Blocks(tree.Size), Patience: time.Minute}
 	if err := fetch.Do(t.Context(), origin.Client(), func(_ content.File, b content.Block) error {
-		records = append(records, key.Cipher(tree.File).Seal(nil, b))
+		var r Records
+		r.Add(tree.File, b)
+		records = append(records, r.Bytes)
 		return nil
 	}); err != nil {
 		t.Fatal(err)
 	}
-	return tree.File, key, records
+	return tree.File, records
 }
 
 func joined(records [][]byte, first, end int) Records {
@@ -47,11 +49,11 @@ func joined(records [][]byte, first, end int) Records {
 func TestLongReplyEndsAsAShortOneWould(t *testing.T) {
 	data := make([]byte, 130*content.BlockSize+5)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	file, key, records := sealAll(t, data)
+	file, records := recordsOf(t, data)
 	errFull := errors.New("the reader's disk is full")
 	var serve atomic.Pointer[func(context.Context, *Reply) error]
 	f := startWith(t, func(ctx context.Context, req *api.ReadRequest, reply *Reply) error {
-		reply.Begin(file, key, 0)
+		reply.Begin(file, 0)
 		if req.GetCount() == 1 {
 			return reply.Send(joined(records, 0, 1))
 		}
@@ -106,24 +108,37 @@ func TestLongReplyEndsAsAShortOneWould(t *testing.T) {
 func TestEveryRunOfAFileThatIsPartlyInWideRecords(t *testing.T) {
 	data := make([]byte, 18*content.BlockSize+5)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	file, key, records := sealAll(t, data)
-	var wide [][]byte
+	file, records := recordsOf(t, data)
+	var wide []content.Wide
 	var w content.Wide
-	if err := key.Cipher(file).Open(joined(records, 0, len(records)), func(b content.Block) error {
+	if err := joined(records, 0, len(records)).Blocks(&content.Verifier{File: file}, func(b content.Block) error {
 		if w.Add(file.Size, b) {
-			wide = append(wide, key.Cipher(file).SealWide(nil, w))
+			wide, w = append(wide, w), content.Wide{}
 		}
 		return nil
 	}); err != nil {
 		t.Fatal(err)
 	}
+	secret := []byte("secret")
+	sealWide := func(key sealedtest.Key, first, end int64) (records []byte) {
+		from, count := content.WideSpan(first, end-first)
+		for _, w := range wide[from : from+count] {
+			records = append(records, key.WideRecord(w)...)
+		}
+		return records
+	}
 	f := startWith(t, func(_ context.Context, req *api.ReadRequest, reply *Reply) (err error) {
-		reply.Begin(file, key, 0)
+		reply.Begin(file, 0)
 		for i, part := range [][2]int64{{0, 4}, {4, 8}, {8, 12}, {12, 19}} {
 			first, end := max(part[0], req.GetFirst()), min(part[1], req.GetFirst()+req.GetCount())
-			if from, count := content.WideSpan(first, end-first); first < end && i%2 == 1 {
-				err = errors.Join(err, reply.Send(Records{first, end, slices.Concat(wide[from : from+count]...), true}))
-			} else if first < end {
+			switch {
+			case first >= end:
+			case i == 1 && end-first == content.WideBlocks: // as a cache of release 0.8 sends it
+				err, reply.follows = errors.Join(err, reply.write(nil, sealWide(sealedtest.Key(reply.key), first, end))), false
+			case i%2 == 1:
+				read := append(new(Buffer)[:0], sealWide(sealedtest.FileKey(secret, file), first, end)...)
+				err = errors.Join(err, reply.Send((&Stored{File: file, Secret: secret}).IntactWide(first, end, read)))
+			default:
 				err = errors.Join(err, reply.Send(joined(records, int(first), int(end))))
 			}
 		}

@@ -65,22 +65,21 @@ type fixture struct {
 	client *Client
 	data   []byte
 	file   content.File
-	key    Key
 }
 
 func start(t *testing.T, before func(context.Context, *Reply) error) *fixture {
 	data := bytes.Repeat([]byte("private data "), 20)
-	file, key, records := sealAll(t, data)
+	file, records := recordsOf(t, data)
 	f := startWith(t, func(ctx context.Context, _ *api.ReadRequest, reply *Reply) error {
 		if before != nil {
 			if err := before(ctx, reply); err != nil {
 				return err
 			}
 		}
-		reply.Begin(file, key, 0)
+		reply.Begin(file, 0)
 		return reply.Send(joined(records, 0, 1))
 	})
-	f.data, f.file, f.key = data, file, key
+	f.data, f.file = data, file
 	return f
 }
 
@@ -121,11 +120,12 @@ func (f *fixture) mustRead() {
 }
 
 func TestNothingPrivateIsOnTheWire(t *testing.T) {
-	f := start(t, nil)
+	var key key
+	f := start(t, func(_ context.Context, reply *Reply) error { key = reply.key; return nil }) // the first reply's, in the end
 	f.mustRead()
 	f.mustRead()
 	f.wire.locked(func() {
-		for _, secret := range [][]byte{f.data[:8], f.key[:8], f.file.Hash[:8]} {
+		for _, secret := range [][]byte{f.data[:8], key[:8], f.file.Hash[:8]} {
 			if bytes.Contains(f.wire.sent, secret) {
 				t.Errorf("%x was sent in the clear", secret)
 			}
@@ -137,18 +137,18 @@ func TestNothingPrivateIsOnTheWire(t *testing.T) {
 }
 
 func TestAnEarlierReadersKeyOpensNoLaterReply(t *testing.T) {
-	keys := make(chan Key, 2)
+	keys := make(chan key, 2)
 	data := bytes.Repeat([]byte("private data "), 20)
-	file, stored, records := sealAll(t, data)
+	file, records := recordsOf(t, data)
 	f := startWith(t, func(_ context.Context, _ *api.ReadRequest, reply *Reply) error {
-		reply.Begin(file, stored, 0)
+		reply.Begin(file, 0)
 		keys <- reply.key
 		return reply.Send(joined(records, 0, 1))
 	})
 	f.data, f.file = data, file
-	opensLastReply := func(key Key) (opens bool) {
+	opensLastReply := func(key key) (opens bool) {
 		f.wire.locked(func() {
-			_, err := key.Cipher(file).open(nil, f.wire.sent[len(f.wire.sent)-len(records[0]):], 0)
+			_, err := key.sealer(file.Size).open(nil, f.wire.sent[len(f.wire.sent)-len(records[0]):], 0)
 			opens = err == nil
 		})
 		return opens

@@ -2,7 +2,6 @@ package sealed
 
 import (
 	"context"
-	"crypto/cipher"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"example.org/tess/api"
@@ -27,7 +25,6 @@ var ErrBusy = errors.New("file is in high demand")
 // Handler upgrades connections, and calls serve for each request on them. serve must authorise
 // the request, and then call Begin and send every record, or return an error.
 func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.Handler {
-	buffers := &sync.Pool{New: func() any { return new(Buffer) }}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		secure := dial.Upgraded(w, r, protocol)
 		if secure == nil {
@@ -38,7 +35,7 @@ func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.H
 		defer conn.Close()
 		defer context.AfterFunc(r.Context(), func() { conn.Close() })()
 		messages, err := newMessages(secure)
-		reply := &Reply{Reader: rand.Uint64(), conn: conn, messages: messages, buffers: buffers, stopWaiting: func() {}}
+		reply := &Reply{Reader: rand.Uint64(), conn: conn, messages: messages, stopWaiting: func() {}}
 		for buf := []byte(nil); err == nil; {
 			var req *api.ReadRequest
 			reply.extendDeadline()
@@ -59,13 +56,9 @@ type Reply struct {
 	conn     net.Conn
 	beat     time.Duration
 	extended time.Time
-	buffers  *sync.Pool
-	file     content.File
-	stored   cipher.AEAD // opens the records that Send is given
-	key      Key         // of this reply alone
-	sent     cipher.AEAD // of key
-	nonce    nonce
-	follows  bool // the last record sent was of the block before the next, and not wide
+	key      key // of this reply alone
+	sealer   *sealer
+	follows  bool // a record has been sent
 	// stopWaiting ends the last call of Waiting.
 	stopWaiting func()
 
@@ -76,10 +69,9 @@ type Reply struct {
 }
 
 // Begin names the file, and says how many of the blocks were not held when asked for. It goes out together with the first records.
-// The key under which those are stored stays here, or a reader could open later replies to others.
-func (r *Reply) Begin(f content.File, stored Key, missed int64) {
+func (r *Reply) Begin(f content.File, missed int64) {
 	_, _ = cryptorand.Read(r.key[:]) // it never fails
-	r.file, r.stored, r.sent = f, newAEAD(stored[:]), newAEAD(r.key[:])
+	r.sealer = r.key.sealer(f.Size)
 	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kindFile), uint64(f.Size))
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -88,42 +80,10 @@ func (r *Reply) Begin(f content.File, stored Key, missed int64) {
 
 // Send sends the next blocks. It overwrites their records.
 func (r *Reply) Send(records Records) error {
-	for at, record := range records.each(r.file.Size) {
-		end := len(record) - checksumLen
-		if records.Wide {
-			r.rekey(record[1:end], ofWide, at/content.WideBlocks)
-		} else {
-			head := headLen(r.file.Size, at)
-			r.rekey(record[1:head], ofHead, at)
-			r.rekey(record[head:end], ofRest, at)
-		}
-		clear(record[end:]) // no reader checks it, and it would be the same in every reply
-	}
-	return r.send(records)
-}
-
-// rekey puts one encryption under the reply's key, in place. One that is damaged goes out as zeros, which the reader refuses and reports.
-func (r *Reply) rekey(sealed []byte, of byte, number int64) {
-	nonce := r.nonce.set(of, uint64(number))
-	if plain, err := r.stored.Open(sealed[:0], nonce, sealed, nil); err == nil {
-		r.sent.Seal(sealed[:0], nonce, plain, nil)
-	} else {
-		clear(sealed)
-	}
-}
-
-// send is Send for records under the reply's key.
-func (r *Reply) send(records Records) error {
 	r.extendDeadline()
-	if records.Wide {
-		return r.sendStoredWide(records)
-	}
 	parts := make([][]byte, 0, content.BatchBlocks)
-	for at, record := range records.each(r.file.Size) {
-		if r.follows {
-			record = record[:headLen(r.file.Size, at)]
-		}
-		parts, r.follows = append(parts, record), true
+	for at, record := range records.each(r.sealer.size) {
+		parts, r.follows = append(parts, r.sealer.seal(record, at, r.follows)), true
 	}
 	return r.write(nil, parts...)
 }
