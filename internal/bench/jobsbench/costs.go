@@ -82,13 +82,12 @@ const programs = "programs"
 
 func (b *costBench) add(u usage, sign float64) {
 	for _, p := range b.grid.Processes() {
-		own := proc.CPUSeconds(p.PID)
 		read, written := proc.Moved(p.PID)
-		u.seconds[p.Role] += sign * own
+		u.seconds[p.Role] += sign * proc.ExactCPUSeconds(p.PID)
 		u.read[p.Role] += sign * float64(read)
 		u.written[p.Role] += sign * float64(written)
 		if p.Role == localgrid.Pilot {
-			u.seconds[programs] += sign * (proc.FamilyCPUSeconds(p.PID) - own)
+			u.seconds[programs] += sign * (proc.FamilyCPUSeconds(p.PID) - proc.CPUSeconds(p.PID))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 const ticksPerSecond = 100 // the unit of CPU time in /proc, on every Linux
@@ -65,6 +66,14 @@ func read[T any](pid int, file func(procfs.Proc) (T, error)) (v T) {
 
 // CPUSeconds is the processor time that the process itself has used.
 func CPUSeconds(pid int) float64 { return read(pid, procfs.Proc.Stat).CPUTime() }
+
+// ExactCPUSeconds is the same to the nanosecond, and not to the hundredth.
+func ExactCPUSeconds(pid int) float64 {
+	const scheduled = 2 // CPUCLOCK_SCHED, as clock_getcpuclockid has it
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|scheduled), &used)
+	return float64(used.Nano()) / 1e9
+}
 
 // FamilyCPUSeconds is that of the process and all that it started, living or ended.
 func FamilyCPUSeconds(pid int) (seconds float64) {
