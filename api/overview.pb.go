@@ -200,6 +200,7 @@ type RegionState struct {
 	CacheUsedBytes        int64                  `protobuf:"varint,5,opt,name=cache_used_bytes,json=cacheUsedBytes,proto3" json:"cache_used_bytes,omitempty"`
 	LinkBytesPerS         float64                `protobuf:"fixed64,6,opt,name=link_bytes_per_s,json=linkBytesPerS,proto3" json:"link_bytes_per_s,omitempty"`                           // in use now
 	LinkCapacityBytesPerS float64                `protobuf:"fixed64,7,opt,name=link_capacity_bytes_per_s,json=linkCapacityBytesPerS,proto3" json:"link_capacity_bytes_per_s,omitempty"` // measured
+	ReadLimitBytesPerS    float64                `protobuf:"fixed64,518,opt,name=read_limit_bytes_per_s,json=readLimitBytesPerS,proto3" json:"read_limit_bytes_per_s,omitempty"`        // the most that its caches are taken to deliver, as stated or as jobs have found it; 0 if no limit is known
 	Pilots                uint32                 `protobuf:"varint,8,opt,name=pilots,proto3" json:"pilots,omitempty"`
 	Cores                 uint32                 `protobuf:"varint,9,opt,name=cores,proto3" json:"cores,omitempty"`
 	CoresComputing        uint32                 `protobuf:"varint,10,opt,name=cores_computing,json=coresComputing,proto3" json:"cores_computing,omitempty"`
@@ -284,6 +285,13 @@ func (x *RegionState) GetLinkBytesPerS() float64 {
 func (x *RegionState) GetLinkCapacityBytesPerS() float64 {
 	if x != nil {
 		return x.LinkCapacityBytesPerS
+	}
+	return 0
+}
+
+func (x *RegionState) GetReadLimitBytesPerS() float64 {
+	if x != nil {
+		return x.ReadLimitBytesPerS
 	}
 	return 0
 }
@@ -377,20 +385,21 @@ func (x *Traffic) GetServedBytes() int64 {
 }
 
 type SiteState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Pilots        uint32                 `protobuf:"varint,3,opt,name=pilots,proto3" json:"pilots,omitempty"`
-	Cores         uint32                 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
-	CoresBusy     uint32                 `protobuf:"varint,5,opt,name=cores_busy,json=coresBusy,proto3" json:"cores_busy,omitempty"`
-	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
-	Draining      bool                   `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
-	Unisolated    uint32                 `protobuf:"varint,21,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                                                                                             // of its pilots, those that cannot isolate jobs
-	Versions      map[string]uint32      `protobuf:"bytes,22,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                       // how many of its pilots run each
-	BusyPilots    map[string]uint32      `protobuf:"bytes,23,rep,name=busy_pilots,json=busyPilots,proto3" json:"busy_pilots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // those that have a job, by the region whose relays they use
-	Lost          []*LostPilot           `protobuf:"bytes,150,rep,name=lost,proto3" json:"lost,omitempty"`                                                                                                         // the last few that fell silent without notice and have not returned, newest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region             string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Pilots             uint32                 `protobuf:"varint,3,opt,name=pilots,proto3" json:"pilots,omitempty"`
+	Cores              uint32                 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
+	CoresBusy          uint32                 `protobuf:"varint,5,opt,name=cores_busy,json=coresBusy,proto3" json:"cores_busy,omitempty"`
+	Problem            string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	ReadLimitBytesPerS float64                `protobuf:"fixed64,518,opt,name=read_limit_bytes_per_s,json=readLimitBytesPerS,proto3" json:"read_limit_bytes_per_s,omitempty"` // as a region's, for its pilots together
+	Draining           bool                   `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
+	Unisolated         uint32                 `protobuf:"varint,21,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                                                                                             // of its pilots, those that cannot isolate jobs
+	Versions           map[string]uint32      `protobuf:"bytes,22,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                       // how many of its pilots run each
+	BusyPilots         map[string]uint32      `protobuf:"bytes,23,rep,name=busy_pilots,json=busyPilots,proto3" json:"busy_pilots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // those that have a job, by the region whose relays they use
+	Lost               []*LostPilot           `protobuf:"bytes,150,rep,name=lost,proto3" json:"lost,omitempty"`                                                                                                         // the last few that fell silent without notice and have not returned, newest first
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -463,6 +472,13 @@ func (x *SiteState) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *SiteState) GetReadLimitBytesPerS() float64 {
+	if x != nil {
+		return x.ReadLimitBytesPerS
+	}
+	return 0
 }
 
 func (x *SiteState) GetDraining() bool {
@@ -649,7 +665,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x0fslow_for_pilots\x18\x15 \x03(\v2%.tess.v1.GridState.SlowForPilotsEntryR\rslowForPilots\x1a@\n" +
 	"\x12SlowForPilotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcd\x04\n" +
 	"\vRegionState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\forigin_bytes\x18\x02 \x01(\x03R\voriginBytes\x12!\n" +
@@ -658,7 +674,8 @@ const file_api_overview_proto_rawDesc = "" +
 	"cacheBytes\x12(\n" +
 	"\x10cache_used_bytes\x18\x05 \x01(\x03R\x0ecacheUsedBytes\x12'\n" +
 	"\x10link_bytes_per_s\x18\x06 \x01(\x01R\rlinkBytesPerS\x128\n" +
-	"\x19link_capacity_bytes_per_s\x18\a \x01(\x01R\x15linkCapacityBytesPerS\x12\x16\n" +
+	"\x19link_capacity_bytes_per_s\x18\a \x01(\x01R\x15linkCapacityBytesPerS\x123\n" +
+	"\x16read_limit_bytes_per_s\x18\x86\x04 \x01(\x01R\x12readLimitBytesPerS\x12\x16\n" +
 	"\x06pilots\x18\b \x01(\rR\x06pilots\x12\x14\n" +
 	"\x05cores\x18\t \x01(\rR\x05cores\x12'\n" +
 	"\x0fcores_computing\x18\n" +
@@ -670,7 +687,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x10.tess.v1.TrafficR\x05value:\x028\x01\"O\n" +
 	"\aTraffic\x12!\n" +
 	"\forigin_bytes\x18\x01 \x01(\x03R\voriginBytes\x12!\n" +
-	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\x82\x04\n" +
+	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\xb7\x04\n" +
 	"\tSiteState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -678,7 +695,8 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
 	"cores_busy\x18\x05 \x01(\rR\tcoresBusy\x12\x18\n" +
-	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x1a\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\x123\n" +
+	"\x16read_limit_bytes_per_s\x18\x86\x04 \x01(\x01R\x12readLimitBytesPerS\x12\x1a\n" +
 	"\bdraining\x18\x14 \x01(\bR\bdraining\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\x15 \x01(\rR\n" +

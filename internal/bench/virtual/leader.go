@@ -97,7 +97,7 @@ func (w *world) lead() {
 	}
 }
 
-// knowsRates reports whether the leader is told those of caches and of sites' links. It does not learn them: a cache measures only its own hardware.
+// knowsRates reports whether the leader is told those of caches and of sites' links. Otherwise it has to learn them.
 func (w *world) knowsRates() bool { return !w.UnstatedRates && !w.AsReplayed }
 
 // tellServing reports the most that a cache can send, also while it is throttled.

@@ -50,7 +50,7 @@ func (w *world) observe(a *attempt) {
 			return
 		}
 		reached := a.reached(w.now)
-		usage := schedule.Usage{Computed: a.computedS(reached)}
+		usage := schedule.Usage{Computed: a.computedS(reached), Fetched: int64(a.fetched), Waited: a.waited(w.now)}
 		if a.job.Divisible() {
 			step := a.steps.at(reached)
 			usage.Next = uint32(step)

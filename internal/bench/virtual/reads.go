@@ -115,6 +115,7 @@ func (w *world) feed(a *attempt) float64 {
 func (w *world) arrive(a *attempt) {
 	w.queueCopy(a, -1)
 	w.keep(a, &a.reads[0], true)
+	a.fetched += a.reads[0].fetches
 	a.flow, a.reads = nil, a.reads[1:]
 	w.advance(a)
 }

@@ -83,6 +83,7 @@ type attempt struct {
 	fetching int     // the next input to fetch, if it does not stream
 	wakes    int     // counts timers, so that an older one does nothing
 	missed   float64
+	fetched  float64 // from caches
 
 	bound, stalledS float64
 	began           float64 // when it first computed
@@ -468,7 +469,7 @@ func (w *world) report(a *attempt) {
 // usage is what a finished attempt reports.
 func (w *world) usage(a *attempt) *schedule.Usage {
 	j := a.job
-	usage := &schedule.Usage{Computed: a.goal - a.from + a.lag, Missed: int64(a.missed)}
+	usage := &schedule.Usage{Computed: a.goal - a.from + a.lag, Missed: int64(a.missed), Fetched: int64(a.fetched), Waited: a.stalledS}
 	if j.Divisible() {
 		for _, step := range a.steps[j.id.Piece:j.end] {
 			usage.Read += step.Length

@@ -176,7 +176,10 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 }
 
 func usage(u *api.Usage) schedule.Usage {
-	return schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Next: u.GetNextStep()}
+	return schedule.Usage{
+		Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Next: u.GetNextStep(),
+		Fetched: u.GetReadBytes() - u.GetKeptBytes(), Waited: u.GetStalledS(),
+	}
 }
 
 // abort ends an attempt on the leader's own word.

@@ -31,6 +31,7 @@ type caches struct {
 	backlog *backlog
 	pins    *pins
 	byName  map[string]*cache
+	links   map[string]*linkUse // by region
 }
 
 // A cache is what one cache has told this generation, and the orders that it has yet to confirm.
@@ -47,8 +48,6 @@ type cache struct {
 	retained     []uint64 // the answer to request seq, which a repeat must get too
 	stats        *api.CacheStats
 	failing      []*api.Unavailable
-	rate         float64 // of bytes that came over the link, lately
-	rateFrom     struct{ at, bytes float64 }
 
 	sent    *api.OrdersResponse // not yet known to be obeyed
 	next    *api.OrdersResponse
@@ -135,15 +134,10 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 	c.failing = req.GetFailing()
 	if stats := req.GetStats(); stats != nil {
 		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes(), RoundTrip: stats.GetRoundTripS()}
-		if c.stats == nil {
-			c.rateFrom.at, c.rateFrom.bytes = cs.now, float64(fetched(stats))
-		} else {
+		if c.stats != nil {
 			traffic.Fetched = max(0, fetched(stats)-fetched(c.stats))
 		}
-		if dt := cs.now - c.rateFrom.at; dt >= min(cs.lease(), 5) {
-			c.rate = max(0, float64(fetched(stats))-c.rateFrom.bytes) / dt
-			c.rateFrom.at, c.rateFrom.bytes = cs.now, float64(fetched(stats))
-		}
+		cs.useLink(c.region, traffic.Fetched)
 		first := c.stats == nil
 		c.stats = stats
 		cs.sched.SetTraffic(c.name, traffic)
@@ -193,7 +187,7 @@ func (cs *caches) sweep() {
 }
 
 func (cs *caches) drop(c *cache) {
-	c.down, c.rate = true, 0
+	c.down = true
 	cs.sched.RemoveCache(c.name)
 }
 

@@ -37,7 +37,11 @@ func (r *reconciler) live() *api.GridState {
 	}
 	regions := map[string]*api.RegionState{}
 	for _, region := range r.dir.GetLayout().GetRegions() {
-		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), Caches: map[string]*api.Traffic{}, LinkCapacityBytesPerS: r.caches.sched.LinkRate(region.GetName())}
+		regions[region.GetName()] = &api.RegionState{
+			Name: region.GetName(), Caches: map[string]*api.Traffic{},
+			LinkBytesPerS: r.caches.useLink(region.GetName(), 0), LinkCapacityBytesPerS: r.caches.sched.LinkRate(region.GetName()),
+			ReadLimitBytesPerS: r.caches.sched.ReadLimit(region.GetName(), ""),
+		}
 		state.Regions = append(state.Regions, regions[region.GetName()])
 	}
 	for _, site := range r.dir.GetLayout().GetSites() {
@@ -53,7 +57,6 @@ func (r *reconciler) live() *api.GridState {
 		if region := regions[c.region]; region != nil {
 			region.OriginBytes += fetched(c.stats)
 			region.ServedBytes += c.stats.GetServedBytes()
-			region.LinkBytesPerS += c.rate
 			if c.stats != nil {
 				region.Caches[c.name] = &api.Traffic{OriginBytes: fetched(c.stats), ServedBytes: c.stats.GetServedBytes()}
 			}
@@ -66,6 +69,7 @@ func (r *reconciler) live() *api.GridState {
 	for _, site := range state.Sites {
 		at := r.sites.get(site.GetName())
 		t := at.tally
+		site.ReadLimitBytesPerS = r.caches.sched.ReadLimit(site.GetRegion(), site.GetName())
 		site.Lost = at.absent.lost(r.generation)
 		site.Draining, site.Unisolated, site.Versions = at.draining, t.unisolated, maps.Clone(at.versions)
 		site.Pilots, site.Cores, site.CoresBusy, site.BusyPilots = t.pilots, t.cores, t.computing+t.stalled, maps.Clone(at.busy)

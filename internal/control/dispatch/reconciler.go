@@ -85,7 +85,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 		doubted: doubts{}, unopened: map[uint64]*queue.Task{},
 	}
 	r.pins = &pins{generation: g, attempts: r.attempts, inherited: map[string][]schedule.AttemptID{}}
-	r.caches = &caches{generation: g, backlog: r.backlog, pins: r.pins, byName: map[string]*cache{}}
+	r.caches = &caches{generation: g, backlog: r.backlog, pins: r.pins, byName: map[string]*cache{}, links: map[string]*linkUse{}}
 	s, err := schedule.New(g.scheduleConfig(), source{r.backlog, r.caches})
 	r.sched, r.sites.sched, r.backlog.sched, r.pins.sched, r.caches.sched = s, s, s, s, s
 	r.stocks, r.fetch, r.backlog.spans = s.Stocks(), fetcher{r: r, hints: s.Hints()}, &spans{generation: g, hints: s.Hints()}

@@ -91,6 +91,7 @@ type cacheScheduler interface {
 	MustKeep(cache string, file uint64) bool
 	Warmth([]schedule.Input) map[string]int64
 	LinkRate(region string) float64
+	ReadLimit(region, site string) float64
 }
 
 type pinScheduler interface {

@@ -20,6 +20,16 @@ func (s *Scheduler) SetServing(cacheName string, rate float64) {
 	}
 }
 
+// ReadLimit returns what a region's caches, or if a site is named that one's pilots, are taken to deliver at most; 0 is no known limit.
+func (s *Scheduler) ReadLimit(region, site string) float64 {
+	for _, r := range s.state.Regions {
+		if r.Name == region {
+			return r.ReadLimit(site)
+		}
+	}
+	return 0
+}
+
 // Storing says that an attempt's program has ended, and that its job's output, of so many bytes, is on its way to the stores.
 func (s *Scheduler) Storing(id AttemptID, bytes int64) {
 	if v := s.runs[id]; v != nil {
@@ -53,6 +63,7 @@ func (s *Scheduler) storing(v *state.Run, bytes int64) {
 func (s *Scheduler) settleOutput(v *state.Run, finished *Usage) {
 	j := v.Job
 	if finished != nil {
+		s.state.Deliver(v, *finished)
 		s.storing(v, finished.Output)
 	}
 	s.state.Stored(v, finished != nil && v.Output > 0)

@@ -148,6 +148,7 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 	}
 	j := v.Job
 	s.state.Hear(v, u)
+	s.state.Deliver(v, u)
 	if j.Untold && u.Next > j.ID.Piece {
 		j.Untold, j.CutFrom = false, min(u.Next+1, j.End)
 	}

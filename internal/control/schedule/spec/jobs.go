@@ -140,10 +140,12 @@ type Needs struct {
 type Usage struct {
 	Computed     float64 // run time, without waits for input
 	Read, Missed int64
-	Part         int64  // the bytes of a finished piece's outputs
-	PartLeft     bool   // they went to another region
-	Output       int64  // the bytes of a finished job's
-	Next         uint32 // the first step that it has not finished
+	Fetched      int64   // the bytes that caches have sent it
+	Waited       float64 // for those
+	Part         int64   // the bytes of a finished piece's outputs
+	PartLeft     bool    // they went to another region
+	Output       int64   // the bytes of a finished job's
+	Next         uint32  // the first step that it has not finished
 }
 
 // Machine describes a pilot. Only Deadline and User may change while it lives.

@@ -152,7 +152,9 @@ type runFlows struct {
 	bytes   [balance.Flows]float32
 	seconds [balance.Flows]float32 // over which it moves them
 	stalled float32                // the part of its time between its pilot's last two words
-	Output  int64                  // the bytes that it is storing, once its program has ended
+	fetched int64                  // these two are as in its last spec.Usage
+	waited  float64
+	Output  int64 // the bytes that it is storing, once its program has ended
 }
 
 func (s *Grid) listFlows(v *Run) {

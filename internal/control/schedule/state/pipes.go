@@ -13,6 +13,8 @@ type regionFlows struct {
 	traffic  traffic
 	serves   map[string]float64 // what each of its caches can send in a second
 	serving  float64            // what they all can; 0 is unknown
+	stated   float64            // the same, by their own word and the layout's alone
+	delivery delivery
 	sites    []*siteLink
 	uploads  gauge
 	outLimit float64                // the cap on its way out; 0 is none
@@ -23,9 +25,10 @@ type regionFlows struct {
 
 // A siteLink is the pilots of one site, which share its network.
 type siteLink struct {
-	name  string
-	cores int
-	rate  float64 // 0 is unknown
+	name         string
+	cores        int
+	rate, stated float64 // 0 is unknown; the second is the layout's
+	delivery     delivery
 	traffic
 }
 
@@ -103,18 +106,26 @@ func (l *siteLink) pipe() pipe { return pipe{balance.Read, l.rate, float64(l.cor
 
 // planPipes brings the rates of r's pipes up to date, and tells the plan.
 func (s *Grid) planPipes(r *Region, planned *balance.Region) {
-	var caches, sites float64
+	var caches, sites, statedSites float64
 	for _, c := range r.Caches {
 		caches += cmp.Or(r.serves[c.Name], Never)
 	}
 	for _, l := range r.sites {
-		l.rate = s.Config.SiteLinks[l.name]
-		sites += cmp.Or(l.rate, Never)
+		s.measure(&l.delivery, 1, l.cores)
+		l.stated = s.Config.SiteLinks[l.name]
+		l.rate = least(l.stated, l.delivery.limit)
+		sites, statedSites = sites+cmp.Or(l.rate, Never), statedSites+cmp.Or(l.stated, Never)
 		s.notePipe(l.pipe())
 	}
-	if r.serving = min(cmp.Or(caches, Never), cmp.Or(sites, Never)); r.serving >= Never {
-		r.serving = 0
+	known := func(sum float64) float64 {
+		if sum >= Never {
+			return 0
+		}
+		return sum
 	}
+	s.measure(&r.delivery, len(r.Caches), r.Cores)
+	r.stated = least(known(caches), known(statedSites))
+	r.serving = least(r.stated, least(known(sites), r.delivery.limit))
 	for k, p := range [balance.Pipes]pipe{balance.Serving: r.servingPipe(), balance.WayOut: s.wayOut(r)} {
 		owed := max(p.bytes[p.flow], 0)
 		if p.flow == balance.Read { // running jobs have read half of theirs
@@ -175,10 +186,10 @@ func (s *Grid) ReadingIsFull(p *Pilot) bool {
 	return p.Shape.Region.servingPipe().full() || p.site.pipe().full()
 }
 
-// admits is the jobs that may start to read through p. One more heavy reader of a jammed pipe would only slow the others,
+// admits is the jobs that may start to read through p, if it has a stated rate. One more heavy reader of a jammed pipe would only slow the others,
 // long jobs among them. The rest cannot keep it jammed.
-func (p pipe) admits() Band {
-	if p.rate == 0 || p.rates[p.flow] <= overbooked*p.rate || p.stalled <= stalledCores*p.cores {
+func (p pipe) admits(stated float64) Band {
+	if p.rate = stated; p.rate == 0 || p.rates[p.flow] <= overbooked*p.rate || p.stalled <= stalledCores*p.cores {
 		return Band{}
 	}
 	return Band{}.AtMost(p.flow, p.share(0.5))
@@ -189,10 +200,10 @@ func (s *Grid) ReadBand(r *Region, site string) Band {
 	if !s.Planned() {
 		return Band{}
 	}
-	band := r.servingPipe().admits()
+	band := r.servingPipe().admits(r.stated)
 	for _, l := range r.sites {
-		if l.rate > 0 && l.name == site {
-			band = band.Least(l.pipe().admits())
+		if l.stated > 0 && l.name == site {
+			band = band.Least(l.pipe().admits(l.stated))
 		}
 	}
 	return band
