@@ -47,3 +47,31 @@ func classOf(processors, release string) string {
 	sum := sha256.Sum256([]byte(text))
 	return hex.EncodeToString(sum[:6])
 }
+
+// Config describes one run of a program.
+type Config struct {
+	// Folders are all that it can write to.
+	Folders []string
+	// Inputs is a folder whose files the caller knows to be the same wherever an image is resumed.
+	Inputs string
+	// Account, if not zero, is its user and group.
+	Account int
+	// Logs are the pipes to which it prints.
+	Logs [2]int
+	// Memory, if not zero, is the most that it may hold.
+	Memory int64
+	// End kills it, once it is Exposed.
+	End func()
+}
+
+// A File is one of an image's.
+type File struct {
+	Name string
+	Sums []Sum // of all its bytes, in order
+}
+
+// A Sum is the CRC-32 of so many bytes.
+type Sum struct {
+	Length int64
+	CRC    uint32
+}

@@ -72,6 +72,7 @@ type Attempt struct {
 	pace     pace.Job
 	progress saves.Progress
 	pacer    pacer
+	imaging  *imaging // during a run that is saved by images
 	reusing  reusing
 	failed   *api.StepRange // the run that has ended it, if one has
 
@@ -120,7 +121,11 @@ func (a *Attempt) Trim(end uint32) { a.span.Trim(int(end)) }
 
 // Movable reports whether the job could leave now and lose nothing. One that saves only between steps
 // would lose the one that it is in.
-func (a *Attempt) Movable() bool { return a.b.GetProgram().GetCheckpoint() != "" && a.meter.Saving() }
+func (a *Attempt) Movable() bool { return a.savesWithinSteps() && a.meter.Saving() }
+
+func (a *Attempt) savesWithinSteps() bool {
+	return a.b.GetProgram().GetCheckpoint() != "" || a.autoSaves()
+}
 
 // Starved is how long the job has now been waiting for data without getting any.
 func (a *Attempt) Starved() time.Duration { return a.meter.Starved() }
@@ -222,7 +227,7 @@ func (a *Attempt) packWith(files []outputs.File, build func() (*parcel.Parcel, e
 func (a *Attempt) execute(parent context.Context) (files []outputs.File, err error) {
 	// A save is worth more of a notice than the chance that a program finishes in it.
 	share := 0.5
-	if a.b.GetProgram().GetCheckpoint() != "" {
+	if a.savesWithinSteps() {
 		share = 0.1
 	}
 	ctx, cancel := a.opts.Notice.Before(parent, share)
@@ -277,6 +282,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.setup.tenant.Images = a.autoSaves()
 	if a.setup.bringsSoftware() || a.saves() && len(a.b.GetResume()) > 0 || a.plan.Gathers() {
 		if err := a.waitFor(ctx, a.bring); err != nil {
 			return err

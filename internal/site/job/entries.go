@@ -43,6 +43,9 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 		}
 	})
 	end := base + a.counted.Reach(slice, limit-base, want)
+	if imaged := a.savedLabel().End; imaged > step && imaged <= limit {
+		end = imaged
+	}
 	return end, a.views.show(ctx, a, step, end)
 }
 
@@ -104,7 +107,7 @@ func (a *Attempt) runAllOr(ctx context.Context, step, end, limit int) (int, []ou
 // mayBeQuick reports whether some steps of one input are few bytes, of a program of which nothing is known.
 // A task that leaves out what fails would lose them all.
 func (a *Attempt) mayBeQuick(step, end int) (unknown bool) {
-	if !a.counted.Covers(step) || a.counted.PerRun > 0 || a.counted.LeftOut > 0 || a.b.GetProgram().GetPreview() ||
+	if !a.counted.Covers(step) || len(a.progress.State) > 0 || a.counted.PerRun > 0 || a.counted.LeftOut > 0 || a.b.GetProgram().GetPreview() ||
 		a.b.GetMaySkip() > 0 || a.plan.SaveEvery() < wholeShare*a.runner.cfg.StartTime {
 		return false
 	}

@@ -63,12 +63,17 @@ func (a *Attempt) advance(state []outputs.File, position time.Duration, exited b
 }
 
 // save starts saving the progress so far.
-func (a *Attempt) save() {
+func (a *Attempt) save() { a.saveWith(a.snapshot().Logs) }
+
+// saveWith is save, with the logs as they were at an earlier instant.
+func (a *Attempt) saveWith(logs []parcel.Source) {
 	if a.stdout.Failed() != nil || a.stderr.Failed() != nil {
 		a.saver.Forgo(a.progress.Position)
 		return // a later attempt must not inherit a log with a hole
 	}
-	a.saver.Offer(a.snapshot())
+	save := a.snapshot()
+	save.Logs = logs
+	a.saver.Offer(save)
 	a.progress.Stale = nil
 }
 

@@ -31,10 +31,13 @@ func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]outputs.File, e
 	if err != nil {
 		return nil, err
 	}
-	if a.b.GetProgram().GetCheckpoint() == "" {
-		err = a.runOnce(ctx, args, a.b.GetProgram().GetResult())
-	} else {
+	switch {
+	case a.b.GetProgram().GetCheckpoint() != "":
 		err = a.runSaving(ctx, args)
+	case a.autoSaves():
+		err = a.runImaged(ctx, args, end)
+	default:
+		err = a.runOnce(ctx, args, a.b.GetProgram().GetResult())
 	}
 	if err != nil {
 		return nil, err
@@ -48,19 +51,22 @@ func (a *Attempt) stepCommand(step, end int) ([]string, error) {
 
 // runOnce runs a program that does not save, in a clean directory. A merge names its result.
 func (a *Attempt) runOnce(ctx context.Context, args []string, result string) error {
-	if err := a.populate(nil); err != nil {
+	if err := a.makeWay(result); err != nil {
 		return err
-	}
-	if result != "" {
-		if err := a.box.MakeWayFor(result); err != nil {
-			return err
-		}
 	}
 	end, err := a.run(ctx, args, 0)
 	if err != nil {
 		return err
 	}
 	return end.failure()
+}
+
+// makeWay gives a program its clean directory.
+func (a *Attempt) makeWay(result string) error {
+	if err := a.populate(nil); err != nil || result == "" {
+		return err
+	}
+	return a.box.MakeWayFor(result)
 }
 
 // runSaving runs a program that saves its own state. Every start is from an empty

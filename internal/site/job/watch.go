@@ -39,6 +39,9 @@ func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
 	}
+	if a.imaging != nil {
+		w.fatal = trace.Struck
+	}
 	if interval > 0 {
 		w.fatal = trace.Struck
 		if w.live, err = a.openLiveSaves(record); w.live != nil {
@@ -102,11 +105,19 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 	if limit > 0 && !stopped {
 		nap = min(nap, limit-w.a.spent())
 	}
+	if im := w.a.imaging; im != nil {
+		nap = min(nap, w.a.untilImage(im.onNotice))
+	}
 	return max(nap, pace.ShortestNap)
 }
 
 // steer takes a save that has come, and tells the supervisor of a signal and of how long the program may go on.
 func (w *watch) steer(ctx context.Context) (err error) {
+	if w.a.imaging != nil {
+		if err := w.steerImages(ctx); err != nil {
+			return err
+		}
+	}
 	if position, came := w.pace.Awaited(); came {
 		if w.pace.Timing() {
 			came = w.live.came()
@@ -145,7 +156,7 @@ func (w *watch) steer(ctx context.Context) (err error) {
 // sleep waits for nap, a notice, a stored save or the run's end, and counts the time that the program could use.
 func (w *watch) sleep(nap time.Duration) (over bool) {
 	var notice <-chan struct{}
-	if w.pace.HeedsNotice() {
+	if w.pace.HeedsNotice() || w.a.imaging.heedsNotice() {
 		notice = w.a.opts.Notice.Given
 	}
 	due := time.Now().Add(nap)

@@ -16,6 +16,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/localpath"
+	"example.org/tess/internal/site/autosave"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
 )
@@ -81,6 +82,9 @@ func (p *Pilot) inspect() error {
 	}
 	if p.boxes.Tracing() == nil {
 		tags = append(tags, api.TraceTag)
+	}
+	if p.boxes.Saving() == nil {
+		tags = append(tags, api.ClassTag+autosave.Class())
 	}
 	slices.Sort(tags)
 	host, err := os.Hostname()

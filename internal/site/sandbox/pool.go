@@ -32,10 +32,12 @@ type Tenant struct {
 	Devices []string
 	// Fuse asks for a FUSE mount; see ServeFuse.
 	Fuse bool
+	// Images asks for a new sandbox, whose supervisor has none of the process ids that an image may need.
+	Images bool
 }
 
 func (t Tenant) equal(o Tenant) bool {
-	return t.User == o.User && t.Image == o.Image && t.Fuse == o.Fuse && maps.Equal(t.Software, o.Software) && maps.Equal(t.Mounts, o.Mounts) &&
+	return t.User == o.User && t.Image == o.Image && t.Fuse == o.Fuse && t.Images == o.Images && maps.Equal(t.Software, o.Software) && maps.Equal(t.Mounts, o.Mounts) &&
 		slices.Equal(t.Devices, o.Devices)
 }
 
@@ -100,7 +102,7 @@ func (h *Host) take(t Tenant, host []mount) *Sandbox {
 // Release empties the sandbox and keeps it briefly for its tenant's next job.
 func (h *Host) Release(c *Sandbox) {
 	lacking := c.seen().Has(trace.FileFailed) // which may be of a file that a new sandbox would show
-	reusable := !c.broken && !lacking && c.Clear() == nil && c.ClearInputs() == nil
+	reusable := !c.broken && !c.tenant.Images && !lacking && c.Clear() == nil && c.ClearInputs() == nil
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.inUse--

@@ -51,6 +51,7 @@ type launch struct {
 	NoLoans   bool
 	Sums      string   // as in trace.Options
 	Terminal  bool     // as in Command
+	Images    bool     // a file after all others is the link for those
 	Ledger    string   // the file to keep it in, if one is wanted
 	Site      []string // see siteLedger; if there are any, a third pipe is for that
 	Software  []string // as in trace.Options; if there are any, the last file is for the list

@@ -42,6 +42,8 @@ type Command struct {
 	Stdin *os.File
 	// Terminal says that it is the latter. The program then controls it, and prints there.
 	Terminal bool
+	// Images, if set, lets the caller take those of a traced program that has no Stdin.
+	Images *Images
 }
 
 // Result says how a program ended.
@@ -61,6 +63,9 @@ type Result struct {
 	Terminated bool
 	// OutOfMemory is set if the program was killed for passing Command.Memory.
 	OutOfMemory bool
+	// Refused is why the image of Command.Images was not resumed. With Exposed, it is why the program was ended that has seen a pause.
+	Refused string
+	Exposed bool
 	// Breach, if set, says how it broke another limit, for which it was killed.
 	Breach     string
 	CPU        time.Duration
@@ -113,6 +118,9 @@ func (c supervised) Run(ctx context.Context, cmd Command) (Result, error) {
 		}
 		uses, list := c.startUses(run, cmd.Contained)
 		defer func() { uses.end(err == nil && result.StartError == "") }()
+		if run.Images = cmd.Images != nil && traced; run.Images {
+			list = append(list, cmd.Images.theirs)
+		}
 		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, slices.Concat(given, list)...)
 	}
 	closeAll(writing)
@@ -148,6 +156,9 @@ func (c supervised) Run(ctx context.Context, cmd Command) (Result, error) {
 // The supervisor's own watch still holds its processes to cmd.Memory.
 func (c *Sandbox) groupLimit(cmd Command) int64 {
 	if cmd.Memory > 0 && c.cgroup.dir != "" && c.inMemory() {
+		if cmd.Images != nil { // the last, and the one that is being taken
+			return 3 * (cmd.Memory + cmd.Disk)
+		}
 		return cmd.Memory + cmd.Disk
 	}
 	return cmd.Memory

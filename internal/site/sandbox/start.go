@@ -17,7 +17,7 @@ import (
 
 // start starts the ordered program in a process group of its own. It is in the supervisor's session,
 // so it cannot use the pilot's terminal. done must be called when it has ended.
-func (k *supervisor) start(d delivery) (r *trace.Run, done func(), err error) {
+func (k *supervisor) start(d delivery, images *imager) (r *trace.Run, done func(), err error) {
 	pipes := 2 + min(len(d.Run.Site), 1)
 	lists := min(len(d.Run.Software), 1)
 	if len(d.fds) < pipes+lists { // the kernel drops those that it has no room for
@@ -54,7 +54,10 @@ func (k *supervisor) start(d delivery) (r *trace.Run, done func(), err error) {
 	if lists > 0 {
 		opts.Searched = searched(p.Args[0], searchPath, d.Dir, p.Path)
 	}
-	if r, err = trace.Start(p, opts); err != nil {
+	if err = images.prepare(k, d, &p, opts); err == nil {
+		r, err = trace.Start(p, opts)
+	}
+	if err != nil {
 		done()
 		return nil, nil, cannotRun(p.Args[0], err)
 	}
@@ -89,6 +92,9 @@ func countsPerNamespace() bool {
 
 // startFailure tells a machine that is out of processes, memory or files, or whose disk fails, from a program that cannot run.
 func startFailure(err error) Result {
+	if result, refused := refusalIn(err); refused {
+		return result
+	}
 	errno, _ := errors.AsType[syscall.Errno](err)
 	short := slices.Contains([]syscall.Errno{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE}, errno) ||
 		trace.IsFault(errno) || errors.Is(err, trace.ErrRefused) || errors.Is(err, errNoFence)

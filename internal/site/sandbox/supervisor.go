@@ -175,18 +175,22 @@ func outlivePilot(l *link) error {
 
 // run starts a program and serves it, on the one thread that may, while another goroutine attends to the pilot.
 func (k *supervisor) run(d delivery) {
-	r, done, err := k.start(d)
+	images := takeImager(&d)
+	r, done, err := k.start(d, images)
 	for _, fd := range d.fds {
 		_ = unix.Close(fd)
 	}
 	if err != nil {
+		images.end(&Result{})
 		_ = k.link.send(startFailure(err))
 		return
 	}
 	gone := make(chan struct{})
 	var attending sync.WaitGroup
+	images.serve(r)
 	attending.Go(func() {
 		result := k.attend(r, d, gone)
+		images.end(&result)
 		done()
 		_ = k.link.send(result)
 		if result.Stuck || result.Breach == blinded {

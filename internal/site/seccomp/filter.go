@@ -23,16 +23,17 @@ type Test struct {
 	jump   uint16
 	value  uint32
 	negate bool
+	mask   uint32 // if not zero, the bits that count
 }
 
 // Is passes an argument that has the value.
-func Is(arg, value uint32) Test { return Test{arg, unix.BPF_JEQ, value, false} }
+func Is(arg, value uint32) Test { return Test{arg, unix.BPF_JEQ, value, false, 0} }
 
 // Has passes an argument that has any of the bits.
-func Has(arg, bits uint32) Test { return Test{arg, unix.BPF_JSET, bits, false} }
+func Has(arg, bits uint32) Test { return Test{arg, unix.BPF_JSET, bits, false, 0} }
 
 // AtLeast passes an argument that is not below the value.
-func AtLeast(arg, value uint32) Test { return Test{arg, unix.BPF_JGE, value, false} }
+func AtLeast(arg, value uint32) Test { return Test{arg, unix.BPF_JGE, value, false, 0} }
 
 // Not passes what t does not.
 func Not(t Test) Test {
@@ -111,7 +112,10 @@ func Build(rules []Rule) *unix.SockFprog {
 func (r Rule) code() code {
 	body := code{answer(r.Action)}
 	for _, t := range slices.Backward(r.When) {
-		body = append(code{load(argsAt + 8*t.arg)}, only(t, body...)...)
+		if body = only(t, body...); t.mask != 0 {
+			body = append(code{{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: t.mask}}, body...)
+		}
+		body = append(code{load(argsAt + 8*t.arg)}, body...)
 	}
 	return body
 }

@@ -32,11 +32,12 @@ type scope struct {
 	closes  bool // a network's file system may tell of a failed write only then
 	maps    bool // those that ask for memory
 	inputs  bool // those that get a file's bytes without reading it
+	sleeps  bool // those that wait for a time, which the kernel itself would go on with
 	clones  bool // those that may share a file's blocks
 }
 
 func (s scope) covers(o scope) bool {
-	return (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps) && (s.inputs || !o.inputs) && (s.clones || !o.clones)
+	return (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps) && (s.inputs || !o.inputs) && (s.clones || !o.clones) && (s.sleeps || !o.sleeps)
 }
 
 //nolint:gochecknoglobals // they are built once
@@ -62,7 +63,8 @@ type callInfo struct {
 	op     uint8
 	_      [3]uint8
 	arch   uint32
-	_      [2]uint64
+	from   uint64
+	_      uint64
 	result int64 // before the call, its number
 	args   [6]uint64
 	index  uint32
@@ -92,6 +94,9 @@ func (t *tracer) called(th *thread) bool {
 		t.refusal = fmt.Errorf("PTRACE_GET_SYSCALL_INFO, which came with Linux 5.3: %w", err)
 		t.abandon()
 	}
+	if err == nil && t.Companion != nil {
+		t.accompany(th, info, seccomp.Narrow(info.arch))
+	}
 	if err != nil || int(info.index) >= len(calls()) {
 		return true
 	}
@@ -119,6 +124,7 @@ func (t *tracer) returned(th *thread) {
 	if err != nil || info.op != unix.PTRACE_SYSCALL_INFO_EXIT {
 		return
 	}
+	defer t.shareResult(th, info.result)
 	if th.unmute(); c == nil || info.result == -int64(unix.EINTR) && !th.entered.IsZero() && th.outwait() {
 		return
 	}

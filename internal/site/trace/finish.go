@@ -43,6 +43,8 @@ type finisher struct {
 	rest func(first [6]uint64, address, size uint64) (number uint64, args [6]uint64)
 	// The filter passes some calls by if they are for less than least bytes, so those repeat some.
 	least uint64
+	// writes says that rest is a plain write, which Notes can hold.
+	writes bool
 }
 
 // restBy is for a call that takes a file and a buffer.
@@ -53,7 +55,7 @@ func restBy(number uint64) func([6]uint64, uint64, uint64) (uint64, [6]uint64) {
 }
 
 func writes(list buffers) finisher {
-	return finisher{list: list, due: waitsForItsReader, rest: restBy(unix.SYS_WRITE)}
+	return finisher{list: list, due: waitsForItsReader, rest: restBy(unix.SYS_WRITE), writes: true}
 }
 
 // restMark has the filter stop at the rest of a send, however small. It is the length of an address that is not given.

@@ -34,7 +34,9 @@ func (s scope) launch(child *script) (pid int, err error) {
 		}
 		launchers[s] = l
 	}
-	l.start.ifZero = child.steps[0]
+	if l.start.ifZero = child.steps[0]; child.before != nil {
+		child.before()
+	}
 	if _, err := unix.Write(l.sockets[0], []byte{0}); err != nil {
 		return 0, err
 	}

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
 )
 
 // Go's own ForkExec cannot hold a child back until it is traced, nor give it a filter, and a plain fork of this process would take
@@ -32,6 +34,7 @@ type script struct {
 	steps  []*step
 	held   []any // what the steps point to
 	giveUp *step
+	before func() // if set, comes just before the child is made
 }
 
 // try adds a step whose failure does not matter.
@@ -76,7 +79,7 @@ const (
 )
 
 // script starts p once the socket theirs is at its end. Until exec it makes no call that a filter stops at.
-func (p *Program) script(ours, theirs, dir int) (*script, error) {
+func (p *Program) script(ours, theirs, dir int, companion Companion) (*script, error) {
 	path, err := syscall.BytePtrFromString(p.Path)
 	if err != nil {
 		return nil, err
@@ -121,6 +124,11 @@ func (p *Program) script(ours, theirs, dir int) (*script, error) {
 		s.try(unix.SYS_RT_SIGACTION, signal, zeros, 0, signalSetSize)
 	}
 	s.add(unix.SYS_RECVFROM, uintptr(theirs), address(s, new(byte)), 1, unwatched)
+	if companion != nil {
+		s.before = companion.Starting
+		s.add(unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
+		s.add(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.Flags, address(s, companion.Filter()))
+	}
 	s.add(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, zeros, 0, signalSetSize)
 	s.add(unix.SYS_EXECVE, address(s, path), address(s, &args[0]), address(s, &env[0]))
 	return s, nil

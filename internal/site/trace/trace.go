@@ -64,6 +64,10 @@ type Options struct {
 	Connecting func(thread int) bool
 	// Disk, if not zero, is what it may write. To be refused more room than that is no fault of the machine's.
 	Disk int64
+	// Companion, if set, follows the program too.
+	Companion Companion
+	// Resume, if set, gets the program frozen before its first instruction, to make another of it. Its error is the Ending's.
+	Resume func(*Frozen) error
 }
 
 // An Event is something that the program's exit code may not show.
@@ -131,6 +135,8 @@ type Run struct {
 	mu     sync.Mutex
 	ending Ending
 	over   bool
+
+	request *freezeRequest
 }
 
 // Ending says how a run ended.
@@ -165,7 +171,11 @@ func Start(p Program, opts *Options) (*Run, error) {
 	}
 	ours, theirs := pair[0], pair[1]
 	defer unix.Close(ours)
-	if r.script, err = p.script(ours, theirs, dir); err == nil {
+	var companion Companion
+	if opts != nil {
+		companion = opts.Companion
+	}
+	if r.script, err = p.script(ours, theirs, dir, companion); err == nil {
 		r.Pid, err = launch(r.script)
 	}
 	if _ = unix.Close(theirs); err != nil {
@@ -180,7 +190,13 @@ func Start(p Program, opts *Options) (*Run, error) {
 	}
 	_ = unix.Shutdown(ours, unix.SHUT_WR) // cannot fail
 	if opts != nil {
+		if opts.Resume != nil {
+			r.tracer.beginFreeze()
+		}
 		r.serveUntil(func() bool { return r.tracer.started || r.over })
+		if opts.Resume != nil {
+			r.resume()
+		}
 		return r, nil
 	}
 	await(ours)
@@ -210,32 +226,43 @@ func (r *Run) Wait() {
 
 func (r *Run) serveUntil(done func() bool) {
 	for changes := []change(nil); !done(); {
-		if changes = r.changes(changes[:0]); len(changes) == 0 {
+		if changes = r.changes(changes[:0], 0); len(changes) == 0 {
 			return
 		}
+		r.serve(changes)
 		for _, c := range changes {
-			switch {
-			case c.status.Continued():
-				nudge(r.Continued)
-			case c.status.Stopped() && r.tracer == nil: // it has asked its parent to trace it
-				_ = ptrace(unix.PTRACE_DETACH, c.thread, 0, uintptr(c.status.StopSignal()))
-			case c.status.Stopped():
-				r.tracer.stopped(c.thread, c.status)
-				if c.status>>16 == unix.PTRACE_EVENT_STOP && c.status.StopSignal() == unix.SIGTRAP { // or it is new
-					nudge(r.Continued)
-				}
-			default:
-				r.gone(c)
+			if r.tracer != nil && r.tracer.Companion != nil && !c.status.Stopped() {
+				r.answer(c.thread)
 			}
 		}
 	}
 }
 
+func (r *Run) serve(changes []change) {
+	for _, c := range changes {
+		switch {
+		case c.status.Continued():
+			nudge(r.Continued)
+		case c.status.Stopped() && r.tracer == nil: // it has asked its parent to trace it
+			_ = ptrace(unix.PTRACE_DETACH, c.thread, 0, uintptr(c.status.StopSignal()))
+		case c.status.Stopped():
+			r.tracer.stopped(c.thread, c.status)
+			if c.status>>16 == unix.PTRACE_EVENT_STOP && c.status.StopSignal() == unix.SIGTRAP { // or it is new
+				nudge(r.Continued)
+			}
+		default:
+			r.gone(c)
+		}
+	}
+}
+
 // changes waits for the next, and returns none if no process is left. wait4 favours some threads, so among many it takes all that are waiting.
-func (r *Run) changes(found []change) []change {
-	flags := unix.WALL
-	if r.tracer == nil { // a tracer would take that news from the real parent
+func (r *Run) changes(found []change, flags int) []change {
+	if flags |= unix.WALL; r.tracer == nil { // a tracer would take that news from the real parent
 		flags |= unix.WCONTINUED
+	} else if len(r.tracer.backlog) > 0 {
+		found, r.tracer.backlog = append(found, r.tracer.backlog...), nil
+		return found
 	}
 	for ; ; flags |= unix.WNOHANG {
 		var status unix.WaitStatus
@@ -269,6 +296,8 @@ func (r *Run) gone(c change) {
 	r.ending.Status, r.over = c.status, true
 	if r.ending.Err = r.script.failure(); r.tracer != nil && r.tracer.refusal != nil {
 		r.ending.Err = fmt.Errorf("%w: %w", ErrRefused, r.tracer.refusal)
+	} else if r.tracer != nil && r.tracer.unresumed != nil {
+		r.ending.Err = r.tracer.unresumed
 	}
 	close(r.Ended)
 }
@@ -346,6 +375,10 @@ type tracer struct {
 	input   *input
 	pages   []byte // of that, as they are checked
 
+	frozen    *Frozen  // while it is being, too
+	backlog   []change // see await
+	unresumed error
+
 	timesSockets bool // a process has given one a timeout
 
 	inherited map[int]unix.Rlimit
@@ -373,11 +406,15 @@ type thread struct {
 	finishing *finishing
 	feed      feed
 	wait      timedWait
+
+	shared   *Call // whose result the companion awaits
+	borrows  bool  // its parent's memory, until its exec
+	replaced bool  // it has had one
 }
 
 func newTracer(opts Options, p Program) *tracer {
 	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
-	t.scope = scope{objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != "", clones: mayClone(p.Dir)}
+	t.scope = scope{sleeps: opts.Companion != nil, objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != "", clones: mayClone(p.Dir)}
 	t.began, t.places = time.Now(), map[string]*placeState{}
 	for _, name := range opts.Searched {
 		t.follow(t.self, name, true)
@@ -456,6 +493,9 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 	if status>>16 == unix.PTRACE_EVENT_STOP { // which every thread has when its process is stopped or continued
 		th.suspended()
 	}
+	if t.Companion != nil && status>>16 == unix.PTRACE_EVENT_STOP && signal == unix.SIGTRAP { // a freeze must give no EINTR
+		repeatCall(th)
+	}
 	switch event := int(status >> 16); {
 	case signal == atResult:
 		t.returned(th)
@@ -464,11 +504,12 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 			return
 		}
 	case event == unix.PTRACE_EVENT_FORK || event == unix.PTRACE_EVENT_VFORK:
-		t.forked(th)
+		t.forked(th, event == unix.PTRACE_EVENT_VFORK)
 	case event == unix.PTRACE_EVENT_EXEC:
 		t.replaced(th)
 	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP:
 		request = unix.PTRACE_LISTEN // it stays stopped until SIGCONT
+	case event == 0 && signal == unix.SIGSEGV && t.Companion != nil && t.Companion.Faulted(id, t.await):
 	case event == 0:
 		if t.admits(th, signal) {
 			pass = signal
@@ -477,21 +518,27 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 			repeatConnect(th, t.Connecting)
 		}
 	}
-	if t.lend(th, pass) {
+	if t.lend(th, pass) || t.frozen.holds(th, status) {
 		return
 	}
-	if th.call != nil || th.unmuted != nil {
+	if th.call != nil || th.unmuted != nil || th.shared != nil {
 		request = unix.PTRACE_SYSCALL
 	}
 	_ = ptrace(request, id, 0, uintptr(pass))
 }
 
 // forked meets a new process before its parent can signal it, which may be before its own first stop.
-func (t *tracer) forked(parent *thread) {
+func (t *tracer) forked(parent *thread, waits bool) {
 	var child uint64
 	if fetch(unix.PTRACE_GETEVENTMSG, parent.id, 0, &child) == nil {
 		if p := t.meet(int(child)).process; p != nil {
 			p.maker = parent.id
+		}
+		if waits {
+			t.vforked(t.threads[int(child)])
+		}
+		if t.Companion != nil {
+			t.Companion.Forked(parent.id, int(child))
 		}
 	}
 }
@@ -514,6 +561,9 @@ func (t *tracer) replaced(th *thread) {
 		t.listRead(program)
 	}
 	th.call, th.finishing, t.started = nil, nil, true
+	if th.shared, th.borrows, th.replaced = nil, false, true; t.Companion != nil {
+		t.Companion.Replaced(th.id)
+	}
 }
 
 func (t *tracer) gone(id int, status unix.WaitStatus) {
@@ -522,6 +572,12 @@ func (t *tracer) gone(id int, status unix.WaitStatus) {
 	}
 	if th := t.threads[id]; th != nil && th.remainder != nil && !th.remainder.doubtful && status.Exited() {
 		t.droppedRemainder()
+	}
+	if t.Companion != nil {
+		t.Companion.Gone(id)
+	}
+	if t.frozen != nil {
+		delete(t.frozen.held, id)
 	}
 	delete(t.threads, id)
 	delete(t.sending, id)

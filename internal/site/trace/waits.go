@@ -21,13 +21,16 @@ import (
 // restartUnlessHandled is the result -ERESTARTNOHAND, with which the kernel makes a call again, or gives EINTR if a handler runs.
 const restartUnlessHandled = ^uint64(514 - 1)
 
+// restartByKernel is -ERESTART_RESTARTBLOCK, which is the same, but has the kernel keep the deadline where no image could.
+const restartByKernel = -516
+
 // A timedWait is a thread's last.
 type timedWait struct {
 	args     [6]uint64
 	deadline time.Time // zero if it is not known
 	endless  bool      // it is given no time
 	again    bool      // the kernel is about to make it again
-	changed  int       // the argument that has been shortened, if not zero
+	changed  int       // the argument that has been shortened, counted from 1
 }
 
 // A timeout says which argument of a call gives its time, and how.
@@ -51,12 +54,22 @@ func waitCalls() []call {
 	timed := func(names string, limit timeout, when ...seccomp.Test) call {
 		return call{names: strings.Fields(names), when: when, enter: limit.begins, leave: func(_ *tracer, th *thread, result int64) { th.endWait(result) }}
 	}
+	sleep := func(names string, limit timeout, when ...seccomp.Test) call {
+		c := timed(names, limit, when...)
+		c.scope.sleeps = true
+		return c
+	}
+	const futexCommand = 0x7f // FUTEX_WAIT is zero
 	watchedRings := uint32(ringHasArguments)
 	if runtime.GOARCH == "arm64" { // see repeatCall
 		watchedRings = ringWaits
 	}
 	return []call{
 		timed("epoll_wait epoll_pwait", timeout{arg: 3}, seccomp.AtLeast(3, 1)),
+		sleep("nanosleep", timeout{0, inTimespec}),
+		sleep("clock_nanosleep", timeout{2, inTimespec}, seccomp.Not(seccomp.Has(1, unix.TIMER_ABSTIME))),
+		sleep("poll", timeout{arg: 2}, seccomp.AtLeast(2, 1)),
+		sleep("futex", timeout{3, inTimespec}, seccomp.Not(seccomp.Has(1, futexCommand)), seccomp.Not(seccomp.Is(3, 0))),
 		timed("epoll_pwait2 semtimedop", timeout{3, inTimespec}),
 		timed("io_getevents", timeout{4, inTimespec}),
 		timed("io_uring_enter", timeout{4, inRingArguments}, seccomp.Has(3, ringWaits), seccomp.Has(3, watchedRings)),
@@ -72,7 +85,7 @@ func waitCalls() []call {
 func (limit timeout) begins(_ *tracer, th *thread) bool {
 	w := &th.wait
 	if w.again && !w.endless && w.args == th.args {
-		w.again, w.changed = false, limit.arg
+		w.again, w.changed = false, limit.arg+1
 		left := max(time.Until(w.deadline), 0)
 		setArgument(th, limit.arg, limit.of(th, left))
 		return true
@@ -154,10 +167,10 @@ func (w *timedWait) repeatable() bool { return w.endless || !w.deadline.IsZero()
 func (th *thread) endWait(result int64) {
 	w := &th.wait
 	if w.changed != 0 {
-		setArgument(th, w.changed, w.args[w.changed])
+		setArgument(th, w.changed-1, w.args[w.changed-1])
 		w.changed = 0
 	}
-	if w.again = result == -int64(unix.EINTR) && w.repeatable(); w.again {
+	if w.again = (result == -int64(unix.EINTR) || result == restartByKernel) && w.repeatable(); w.again {
 		setResult(th, restartUnlessHandled)
 	}
 }

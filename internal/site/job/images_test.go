@@ -1,0 +1,244 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/waittest"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/sandbox"
+)
+
+// A mover runs one of the programs in testdata/moved.py, which waits at a point of its choice until a gate is opened.
+type mover struct {
+	*machine
+	b     *api.Binding
+	shown string
+}
+
+func newMover(t *testing.T, program string) *mover {
+	if _, err := os.Stat("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+	shown := waittest.QuietDir(t)
+	must(t, cmp.Or(os.Chmod(shown, 0o755), os.WriteFile(shown+"/library", []byte("version 1"), 0o644)))
+	m := &mover{machine: newImagingMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{shown} }), shown: shown}
+	text, err := os.ReadFile("testdata/moved.py")
+	must(t, err)
+	m.b = autoSaved(shell(`exec python3 moved.py "$@"`, program, shown))
+	m.b.Bundle = m.bundle(map[string]string{"moved.py": string(text), "sent": "as it was", "gone": ""})
+	return m
+}
+
+func newImagingMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *machine {
+	m := newMachine(t, change...)
+	if err := m.runner.cfg.Sandboxes.Saving(); err != nil {
+		t.Skip(err)
+	}
+	return m
+}
+
+func autoSaved(b *api.Binding) *api.Binding {
+	b.Program.AutoSave = true
+	return b
+}
+
+// leave reclaims the program at its gate.
+func (m *mover) leave() {
+	m.t.Helper()
+	o := m.reclaim(m.b, "ready", 30*time.Second)
+	if o.GetOutcome() != api.Outcome_OUTCOME_RECLAIMED || len(m.saved) == 0 {
+		m.t.Fatalf("%v %s, and no image: %s", o.GetOutcome(), o.GetReason(), o.GetUsage().GetDeclined())
+	}
+}
+
+// goOn opens the gate and runs the next attempt, which must succeed, with its logs as if nothing had happened. It reports whether the program began again.
+func (m *mover) goOn() (o outcome, begun bool) {
+	m.t.Helper()
+	must(m.t, os.WriteFile(m.shown+"/gate", nil, 0o644))
+	var printed strings.Builder
+	o = m.runWith(m.b, Options{Stdout: &printed})
+	if o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || o.files["stdout"] != "begun\ndone\n" || o.files["stderr"] != "ready\n" {
+		m.t.Fatalf("%v %s (%s)\n%s%s", o.GetOutcome(), o.GetReason(), o.GetUsage().GetRefused(), o.files["stdout"], o.files["stderr"])
+	}
+	return o, strings.Contains(printed.String(), "begun")
+}
+
+func (m *mover) resumes() outcome {
+	m.t.Helper()
+	o, begun := m.goOn()
+	if begun || o.GetUsage().GetRefused() != "" {
+		m.t.Fatal("it began again:", o.GetUsage().GetRefused())
+	}
+	return o
+}
+
+func (m *mover) beginsAgain(cause string) {
+	m.t.Helper()
+	if o, begun := m.goOn(); !begun || !strings.Contains(o.GetUsage().GetRefused(), cause) {
+		m.t.Fatalf("began again: %v, for %q; want %q", begun, o.GetUsage().GetRefused(), cause)
+	}
+}
+
+func TestAResumedProgramHasAllThatItHad(t *testing.T) {
+	for _, program := range []string{"files", "family", "pools", "waits", "handler", "library"} {
+		t.Run(program, func(t *testing.T) {
+			m := newMover(t, program)
+			m.leave()
+			if _, kept := m.resumes().files["sent"]; kept {
+				t.Error("a sent file has become an output")
+			}
+		})
+	}
+}
+
+func TestNoClockShowsTheTimeThatAProgramWasAway(t *testing.T) {
+	m := newMover(t, "clocks")
+	began := time.Now()
+	m.leave()
+	ran := time.Since(began)
+	time.Sleep(3 * time.Second)
+	began = time.Now()
+	passed, err := strconv.ParseFloat(strings.TrimSpace(m.resumes().files["passed"]), 64)
+	if ran += time.Since(began); err != nil || passed > ran.Seconds()+1 { // some count whole seconds
+		t.Errorf("a clock went on by %v s (%v), and the attempts took %v", passed, err, ran)
+	}
+}
+
+func TestAProgramBeginsAgainIfItsImageCannotBeResumedExactly(t *testing.T) {
+	for cause, change := range map[string]func(*mover){
+		"library is missing or differs": func(m *mover) { must(m.t, os.WriteFile(m.shown+"/library", []byte("version 2"), 0o644)) },
+		"other arguments":               func(m *mover) { m.b.Program.Env = map[string]string{"SEED": "2"} },
+		"not traced":                    func(m *mover) { m.b.Program.Env = map[string]string{"TESS_TRACE": "0"} },
+	} {
+		t.Run(cause, func(t *testing.T) {
+			m := newMover(t, "library")
+			m.leave()
+			change(m)
+			m.beginsAgain(cause)
+		})
+	}
+}
+
+func TestAProgramThatFindsAClockWhichShowsTheGapBeginsAgain(t *testing.T) {
+	m := newMover(t, "unhidden")
+	m.leave()
+	m.beginsAgain("cannot hide a pause")
+}
+
+func TestAProgramWithStateThatIsNotOnTheListIsNotSavedAndGoesOn(t *testing.T) {
+	for program, cause := range map[string]string{
+		"network": "network socket", "watcher": "inotify", "folder": "listing /usr/bin", "segment": "System V", "reaper": "prctl 36",
+		"limited": "processor time", "adjusted": "adjtimex", "terminal": "ptmx",
+	} {
+		t.Run(program, func(t *testing.T) {
+			m := newMover(t, program)
+			given := make(chan struct{})
+			notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Hour) }}
+			a := m.runner.NewAttempt(m.b, Options{Notice: notice, Stderr: local.WriterFunc(func(p []byte) (int, error) {
+				if strings.Contains(string(p), "ready") {
+					close(given)
+				}
+				return len(p), nil
+			})})
+			go func() {
+				for !strings.Contains(a.Usage().GetDeclined(), cause) && t.Context().Err() == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+				_ = os.WriteFile(m.shown+"/gate", nil, 0o644) // or the program never ends
+			}()
+			o := m.finish(a)
+			if o.gives(map[string]string{"stdout": "begun\ndone\n"}); m.saved != nil || t.Failed() {
+				t.Errorf("declined for %q, and %d bytes were saved", o.GetUsage().GetDeclined(), len(m.saved))
+			}
+		})
+	}
+}
+
+func TestNoImageIsKeptOfARunThatHasMetAFault(t *testing.T) {
+	m := newImagingMachine(t)
+	b := autoSaved(shell(`sleep 600 & echo forked >&2; wait; echo ready >&2; sleep 600`))
+	given := make(chan struct{})
+	var a *Attempt
+	a = m.runner.NewAttempt(b, Options{
+		Notice: Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Hour) }},
+		Stderr: local.WriterFunc(func(p []byte) (int, error) {
+			if pids := processesOf(t, a); strings.Contains(string(p), "forked") {
+				signalEach(pids[len(pids)-1:], syscall.SIGKILL)
+			} else {
+				close(given)
+			}
+			return len(p), nil
+		}),
+	})
+	if o := m.finish(a); o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED || m.saved != nil {
+		t.Errorf("%v, and %d bytes were saved", o.GetOutcome(), len(m.saved))
+	}
+}
+
+// Each attempt is reclaimed, or ends with no notice, at a random moment, and saves all the time until then.
+func TestAScriptGivesTheSameAfterReclaimsAtRandomMoments(t *testing.T) {
+	const script = `for i in $(seq 8); do seq $((i * 9000)) | gzip | gunzip | tee -a all | sha256sum | tee -a out; done; sha256sum < all >> out; rm all`
+	var want strings.Builder
+	all := sha256.New()
+	for i := 1; i <= 8; i++ {
+		var lines []byte
+		for n := 1; n <= i*9000; n++ {
+			lines = fmt.Appendln(lines, n)
+		}
+		all.Write(lines)
+		fmt.Fprintf(&want, "%x  -\n", sha256.Sum256(lines))
+	}
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m, random := newImagingMachine(t), rand.New(rand.NewPCG(seed, 71))
+			b := autoSaved(shell(script, "{slice}"))
+			b.Program.SaveEveryS, b.Program.Slices, b.Program.KeepSteps = 0.03, 2, true
+			for resumed := 0; ; {
+				o := m.interrupt(b, time.Duration(20+random.IntN(60))*time.Millisecond, random.IntN(2) == 0)
+				if cause := o.GetUsage().GetRefused(); cause != "" {
+					t.Fatal("it began again:", cause)
+				} else if o.GetUsage().GetResumedS() > 0 {
+					resumed++
+				}
+				if o.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED && b.GetId().GetAttempt() < 1000 {
+					continue
+				}
+				out := fmt.Sprintf("%s%x  -\n", &want, all.Sum(nil))
+				if o.gives(map[string]string{"step-0/out": out, "step-1/out": out, "stdout": want.String() + want.String()}); resumed < 3 {
+					t.Errorf("it was resumed only %d times", resumed)
+				}
+				return
+			}
+		})
+	}
+}
+
+// interrupt is reclaim, some time after the attempt's first save. With abrupt set there is no time for another.
+func (m *machine) interrupt(b *api.Binding, after time.Duration, abrupt bool) outcome {
+	given, deadline := make(chan struct{}), time.Now().Add(time.Hour)
+	if abrupt {
+		deadline = time.Now()
+	}
+	saves := 0
+	m.onSave = func(context.Context) error {
+		if saves++; saves == min(int(b.GetId().GetAttempt()), 2) { // the first of a later attempt is a copy of what it has loaded
+			time.AfterFunc(after, func() { close(given) })
+		}
+		return nil
+	}
+	o := m.runWith(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}})
+	b.Resume = append(b.Resume, &api.Resume{Attempt: b.GetId().GetAttempt()})
+	b.Id.Attempt++
+	return o
+}

@@ -1,0 +1,220 @@
+"""Programs for images_test.go. Each sets something up, is moved to another sandbox at its yield, and checks that nothing has changed."""
+import ctypes, fcntl, mmap, os, resource, select, signal, socket, struct, subprocess, sys, threading, time
+
+shown = sys.argv[2]  # a read-only folder, in which the test makes "gate" once the program has left
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def machine_code(code):
+    page = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=7)
+    page.write(code)
+    call = ctypes.CFUNCTYPE(ctypes.c_uint64)(ctypes.addressof(ctypes.c_char.from_buffer(page)))
+    call.page = page
+    return call
+
+
+def counter():
+    return machine_code(b"\x0f\x31\x48\xc1\xe2\x20\x48\x09\xd0\xc3")()
+
+
+def raw(number, *args):
+    words = (ctypes.c_long * 16)()
+    libc.syscall(number, *args, words, 0, 0, 0)
+    return words
+
+
+def stat_field(n):
+    return int(open("/proc/self/stat").read().rsplit(")")[1].split()[n - 3])
+
+
+def file_date():
+    with open("dated", "w") as f:
+        f.write("x")
+        f.flush()
+        return os.fstat(f.fileno()).st_mtime
+
+
+def clocks():
+    readers = {f"clock {c}": lambda c=c: time.clock_gettime(c) for c in (0, 1, 4, 5, 6, 7, 11)}
+    readers |= {
+        "raw clock_gettime": lambda: raw(228, 0)[0], "raw gettimeofday": lambda: raw(96)[0], "raw time": lambda: raw(201)[0],
+        "time": lambda: libc.time(None), "sysinfo": lambda: raw(99)[0], "times": lambda: os.times().elapsed, "file": file_date,
+        "uptime": lambda: float(open("/proc/uptime").read().split()[0]),
+        "uptime by a shell": lambda: float(subprocess.check_output("read up idle < /proc/uptime; echo $up", shell=True)),
+        "a new process": lambda: float(subprocess.check_output(["date", "+%s.%N"])),
+    }
+    ticks, began = counter(), time.monotonic()
+    subprocess.run([sys.executable, "-c", "sum(range(5_000_000))"])
+    while time.process_time() < 0.3:
+        pass
+    rate = (counter() - ticks) / (time.monotonic() - began)
+    readers["counter"] = lambda: counter() / rate
+    cpu = [time.process_time, time.thread_time, lambda: sum(os.times()[:2]), lambda: sum(os.times()[2:4]), lambda: stat_field(14) / 100,
+           lambda: resource.getrusage(resource.RUSAGE_SELF).ru_utime, lambda: resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime,
+           lambda: time.clock_gettime(time.pthread_getcpuclockid(threading.get_ident()))]
+    fixed = lambda: (stat_field(22), [l for l in open("/proc/stat") if l.startswith("btime")])
+    before, used, constants = {name: read() for name, read in readers.items()}, [read() for read in cpu], fixed()
+    yield
+    for was, read in zip(used, cpu):
+        assert read() >= was > 0, (was, read())
+    assert fixed() == constants
+    passed = {name: read() - before[name] for name, read in readers.items()}
+    assert min(passed.values()) >= 0, passed
+    began = time.monotonic()
+    time.sleep(0.05)
+    threading.Event().wait(0.05)
+    assert time.monotonic() - began >= 0.1
+    os.utime("dated", ns=(0, now := time.time_ns()))
+    assert os.stat("dated").st_mtime_ns == now
+    print(max(passed.values()), file=open("passed", "w"))
+
+
+def waits():
+    took, began = {}, time.monotonic()
+    pause = lambda: ctypes.byref((ctypes.c_long * 2)(3, 0))
+    kinds = {
+        "sleep": lambda: time.sleep(3), "lock": lambda: threading.Event().wait(3), "nanosleep": lambda: libc.nanosleep(pause(), None),
+        "poll": lambda: libc.poll(None, 0, 3000), "select": lambda: libc.select(0, None, None, None, pause()), "epoll": lambda: select.epoll().poll(3),
+        "futex": lambda: libc.syscall(202, ctypes.byref(ctypes.c_int(0)), 0, 0, pause()), "child": lambda: subprocess.run(["timeout", "3", "sleep", "99"]),
+        "alarm": lambda: signal.sigwait({signal.SIGALRM}),
+    }
+
+    def wait(name):
+        kinds[name]()
+        took[name] = time.monotonic() - began
+
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGALRM})
+    signal.alarm(3)
+    threads = [threading.Thread(target=wait, args=(name,)) for name in kinds]
+    for t in threads:
+        t.start()
+    yield
+    for t in threads:
+        t.join()
+    assert len(took) == len(kinds) and min(took.values()) >= 3, took
+
+
+def files():
+    os.makedirs("a/empty")
+    os.symlink("nowhere", "a/link")
+    out = open("a/out", "w")
+    print("before", file=out, flush=True)
+    os.link("a/out", "other")
+    os.chmod("a/out", 0o444)
+    os.remove("gone")
+    open("/tmp/note", "w").close()
+    with open(os.environ["HOME"] + "/sparse", "wb") as f:
+        f.seek(1 << 30)
+        f.write(os.urandom(100_000))
+    nameless = open("/dev/shm/nameless", "w+b")
+    nameless.write(data := os.urandom(300_000))
+    nameless.flush()
+    os.remove(nameless.name)
+    mapped = mmap.mmap(nameless.fileno(), 0)
+    fcntl.flock(out, fcntl.LOCK_EX)
+    fcntl.lockf(nameless, fcntl.LOCK_EX, 5, 10)
+    twin, library = os.dup(out.fileno()), open(shown + "/library", "rb", 0)
+    library.read(3)
+    names = ["a", "a/empty", "a/link", "a/out", "other", "/tmp/note", "sent", library.name, os.environ["HOME"] + "/sparse"]
+    look = lambda s: (s.st_mode, s.st_dev, s.st_ino, s.st_nlink, s.st_mtime_ns, s.st_ctime_ns)
+    looks = lambda: [look(os.lstat(name)) for name in names] + [look(os.fstat(twin)), {e.name: e.inode() for e in os.scandir("a")}]
+    before = looks()
+    yield
+    assert looks() == before, (looks(), before)
+    os.write(twin, b"after\n")
+    print("again", file=out, flush=True)
+    assert open("other").read() == "before\nafter\nagain\n" and not os.path.exists("gone") and library.read() == b"sion 1"
+    mapped[0:1] = b"x"
+    assert os.pread(nameless.fileno(), 1 << 20, 0) == b"x" + data[1:]
+    assert subprocess.run(["flock", "-n", "a/out", "true"]).returncode == 1 and "POSIX" in open(f"/proc/self/fdinfo/{nameless.fileno()}").read()
+
+
+def family():
+    def fork(do):
+        if (pid := os.fork()) == 0:
+            os._exit(do() or 0)
+        return pid
+
+    shared, (r, w), (near, far), event = mmap.mmap(-1, 8192), os.pipe(), socket.socketpair(), os.eventfd(0)
+    data = os.urandom(1 << 20)
+    zombie, killed = fork(lambda: 7), fork(lambda: os.kill(os.getpid(), signal.SIGTERM))
+    writer = fork(lambda: os.setsid() or os.write(w, data) != len(data))  # which waits for room, and must not come back short
+    waiter = fork(lambda: os.setpgid(0, 0) or far.recv(1) and shared.write(b"seen") and 0)
+    os.waitpid(fork(lambda: fork(lambda: os.eventfd_read(event) and far.send(b"orphan")) and 0), 0)
+    far.send(b"unread ")
+    poller = select.epoll()
+    poller.register(near, select.EPOLLIN)
+    for pid in zombie, killed:
+        os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGUSR1})
+    os.kill(os.getpid(), signal.SIGUSR1)
+    os.umask(0o27)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (99, 199))
+    own = lambda: (os.getpid(), os.getpgrp(), os.umask(0o27), resource.getrlimit(resource.RLIMIT_NOFILE), signal.sigpending(), sorted(os.listdir("/proc/self/fd")))
+    select.select([r], [], [])
+    before = own()
+    yield
+    assert own() == before and poller.poll(0) == [(near.fileno(), select.EPOLLIN)] and os.getsid(writer) == writer
+    os.close(w)
+    near.send(b"x")
+    os.eventfd_write(event, 1)
+    assert near.recv(13, socket.MSG_WAITALL) == b"unread orphan" and open(r, "rb").read(len(data)) == data
+    assert [os.waitpid(pid, 0)[1] for pid in (zombie, killed, writer, waiter)] == [7 << 8, signal.SIGTERM, 0, 0] and shared[:4] == b"seen"
+
+
+def pools():
+    import multiprocessing
+    all = [multiprocessing.get_context(method).Pool(2) for method in ("spawn", "forkserver", "fork")]
+    manager = multiprocessing.Manager()
+    kept = manager.list([1])
+    results = [pool.map_async(abs, range(-3000, 0), 1) for pool in all]
+    yield
+    assert [sum(r.get()) for r in results] == [4501500] * 3 and [pool.apply(abs, [-1]) for pool in all] == [1] * 3 and list(kept) == [1]
+
+
+def handler():
+    """To read the counter with SIGSEGV blocked must not cost a program its handler."""
+    signal.signal(signal.SIGSEGV, lambda *_: None)
+    yield
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGSEGV})
+    counter()
+    assert signal.SIGSEGV in signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGSEGV})
+    os.kill(os.getpid(), signal.SIGSEGV)
+
+
+def library():
+    version = open(shown + "/library").read()
+    yield
+    assert open(shown + "/library").read() == version
+
+
+def unhidden():
+    yield
+    open("/proc/self/schedstat" if os.path.exists("/proc/self/schedstat") else "/proc/self/sched").read()
+
+
+def holds(make):
+    def program():
+        kept = make()
+        yield
+    return program
+
+
+def listing():
+    names = os.scandir("/usr/bin")
+    next(names)
+    return names
+
+
+network, watcher, folder = holds(socket.socket), holds(libc.inotify_init), holds(listing)
+segment, reaper = holds(lambda: libc.shmget(0, 4096, 0o600)), holds(lambda: libc.prctl(36, 1, 0, 0, 0))
+limited, adjusted = holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))), holds(lambda: libc.adjtimex(bytes(512)))
+terminal = holds(os.openpty)
+
+if __name__ == "__main__":
+    print("begun", flush=True)
+    for _ in globals()[sys.argv[1]]():
+        print("ready", file=sys.stderr, flush=True)
+        while not os.path.exists(shown + "/gate"):
+            time.sleep(0.01)
+    print("done")
