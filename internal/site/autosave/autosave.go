@@ -15,6 +15,7 @@ package autosave
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"os"
 	"runtime"
 	"slices"
@@ -47,6 +48,9 @@ func classOf(processors, release string) string {
 	sum := sha256.Sum256([]byte(text))
 	return hex.EncodeToString(sum[:6])
 }
+
+// ErrBusy refuses a resume that may well succeed if it is tried again.
+var ErrBusy = errors.New("the id of one of the program's processes is taken")
 
 // Config describes one run of a program.
 type Config struct {

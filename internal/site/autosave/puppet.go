@@ -112,7 +112,7 @@ func (p puppet) clone(flags uint64, id int) puppet {
 	setLastID(id - 1)
 	got := int(p.call(unix.SYS_CLONE, flags))
 	if setLastID(spareIDs); got != id {
-		decline("process id %d is taken", id)
+		check(ErrBusy)
 	}
 	p.id = id
 	p.await(id)

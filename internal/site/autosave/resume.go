@@ -47,20 +47,31 @@ func (k *Keeper) Load(dir *os.File) (program string, err error) {
 		l.makeFolders()
 		l.checkOutside()
 	})
-	spareThreads()
+	l.freeIDs()
 	k.loaded = l
 	return l.Processes[0].Program, nil
 }
 
-// spareThreads has Go make its threads now. One that it made just as an id was being handed to the program would take that.
-func spareThreads() {
-	const enough = 8
+// freeIDs has Go make spare threads now, and end any of its threads that has an id of the program's. Go may still make one just as
+// an id is being handed out, which is ErrBusy.
+func (l *loaded) freeIDs() {
+	const spare = 8
+	wanted := map[int]bool{}
+	for _, p := range l.Processes {
+		wanted[p.ID] = true
+		for _, t := range p.Threads {
+			wanted[t.ID] = true
+		}
+	}
+	setLastID(spareIDs)
 	var all sync.WaitGroup
-	all.Add(enough)
-	for range enough {
+	count := max(len(numbered("/proc/self/task")), spare)
+	all.Add(count)
+	for range count {
 		go func() {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
+			if runtime.LockOSThread(); !wanted[unix.Gettid()] {
+				defer runtime.UnlockOSThread()
+			}
 			all.Done()
 			all.Wait()
 		}()
@@ -77,7 +88,7 @@ func (k *Keeper) Resume(f *trace.Frozen) (err error) {
 	setLastID(spareIDs)
 	first := l.Processes[0]
 	if f.First() != first.ID {
-		decline("process id %d is taken", first.ID)
+		check(ErrBusy)
 	}
 	setMask(first.ID, none)
 	first.puppet = l.blank(puppet{id: first.ID, await: f.Await}, first)

@@ -65,7 +65,8 @@ func (k *Keeper) spentBy(process int) spent {
 // offsetFor returns what to add to any clock that a thread names.
 func (k *Keeper) offsetFor(thread int, clock int32) int64 {
 	const ofThread, userOnly = 4, 1 // in a negative id, which has that of a process or a thread above them
-	id, used := int(^(clock >> 3)), usage{}
+	var used usage
+	id := int(^(clock >> 3))
 	switch {
 	case clock == unix.CLOCK_THREAD_CPUTIME_ID, clock < 0 && clock&ofThread != 0 && id == 0:
 		used = k.threads[thread]

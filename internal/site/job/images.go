@@ -108,12 +108,15 @@ func (a *Attempt) runImaged(ctx context.Context, args []string, end int) error {
 			a.dropImage(l, "the program would get other arguments, variables or inputs here")
 		}
 	}
-	for cause == nil {
+	const mostBusy = 5
+	for busy := 0; cause == nil; {
 		resumed := len(a.progress.State) > 0
 		ending, err := a.runKept(ctx, args, l)
 		switch {
 		case err != nil:
 			return err
+		case ending.Refused == autosave.ErrBusy.Error() && busy < mostBusy:
+			busy++
 		case ending.Refused != "":
 			if a.dropImage(l, ending.Refused); ending.Exposed {
 				cause = errors.New(ending.Refused) // as it would be again
