@@ -28,6 +28,10 @@ def below(pid):
     return children + [d for c in children for d in below(c)]
 
 
+def ticks(pid):
+    return sum(map(int, open(f"/proc/{pid}/stat").read().rsplit(")")[-1].split()[11:15:2]))
+
+
 def run(name, reclaims):
     rng, tag = random.Random(f"{seed} {name}"), f"{name}-{os.getpid()}-{reclaims}"
     options, command = programs[name]
@@ -44,10 +48,10 @@ def run(name, reclaims):
             runs, began = False, None
             while not (done := ended()) and (hop >= reclaims or not began or time.time() < began):
                 try:
-                    runs = len(below(pilot.pid)) > 1
+                    runs = sum(map(ticks, below(pilot.pid)[1:])) > 15  # so it has been resumed, and has got on
                 except OSError:
                     pass
-                began = began or runs and time.time() + rng.uniform(.2, 2)
+                began = began or runs and time.time() + rng.uniform(0, 1.5)
                 time.sleep(.1 if hop < reclaims else .5)
             pilot.send_signal(signal.SIGKILL if rng.random() < .2 else signal.SIGTERM)
             pilot.wait()
