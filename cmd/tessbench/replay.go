@@ -104,7 +104,7 @@ func judge(cmd *cobra.Command, s *scenario.Scenario, dir, out string, histories 
 	if err := errors.Join(os.MkdirAll(out, 0o755), scenario.WriteJSON(filepath.Join(out, reportFile), r), scenario.WriteJSON(filepath.Join(out, seriesFile), series)); err != nil {
 		return err
 	}
-	fmt.Fprint(cmd.OutOrStdout(), r.Summary())
+	fmt.Fprint(cmd.OutOrStdout(), r.Table, "\n", r.Summary())
 	if len(r.Broken()) > 0 {
 		return fmt.Errorf("%s lists violations", filepath.Join(out, reportFile))
 	}

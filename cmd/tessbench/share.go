@@ -17,8 +17,8 @@ func newSpreadCommand() *cobra.Command {
 		Short: "Assign a scenario's processes to many machines",
 		Long: `Assign a scenario's processes to many machines, and write the folder PLAN from which each starts its share.
 
-Each line of the file MACHINES is a host's name and the places that it serves: "central", regions, or single
-processes. The first central host plays the users. PLAN holds the grid's credentials.`,
+Each line of the file MACHINES is a host's name and the places that it serves: "central", regions, sites or single
+processes. The first central host plays the users, and tasks are delivered only if it has a store. PLAN holds the grid's credentials.`,
 		Args: cobra.ExactArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
 			s, err := bound.Load(args[0])
@@ -42,7 +42,8 @@ func newShareCommand() *cobra.Command {
 		Long: `Run this machine's share of a scenario. tessbench must lie at the same path on all machines.
 
 The users' machine exits when it has the results. Then send the others SIGTERM, and give all their histories
-to 'tessbench check'. Links are left to the real network, and so are partitions, except those of pilots and sites.`,
+to 'tessbench check'. Archives and sites' links are held to their rates, and pilots and sites are cut off, as on one machine.
+Other rates and partitions are left to the real network.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := bound.Load(args[0])

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.org/tess/internal/bench/history"
@@ -84,4 +85,11 @@ func (n *Night) checkFolder(task uint64, files map[string]history.DeliveredFile,
 			n.violate("P2", "wrong delivered file", "%s of task %d is not what was fetched", name, task)
 		}
 	}
+}
+
+// deliveredNumber is that of the job whose result has this path in its task's folder.
+func deliveredNumber(path string) (uint64, bool) {
+	folder, file, _ := strings.Cut(path, "/")
+	number, err := strconv.ParseUint(folder, 10, 64)
+	return number, err == nil && file == resultFile
 }

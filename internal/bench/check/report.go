@@ -8,6 +8,7 @@ import (
 
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/spent"
 )
 
 // A Report is report.json. docs/reference/benchmarks.md defines each figure.
@@ -51,6 +52,7 @@ type Report struct {
 	// Turnaround compares each task's with fluid fair share.
 	Turnaround scenario.Turnarounds `json:"turnaround"`
 
+	Table    *spent.Table          `json:"table"`
 	Delivery *Delivered            `json:"delivery,omitempty"`
 	Pieces   *Pieces               `json:"pieces,omitempty"`
 	Cuts     []Cut                 `json:"cuts,omitempty"`
@@ -134,7 +136,7 @@ func (n *Night) Judge() *Report {
 	n.measureFairness(r)
 	n.measurePieces(r)
 	n.measureCuts(r)
-	r.Turnover = n.turnover()
+	r.Turnover, r.Table = n.turnover(), n.whereTheTimeWent(r)
 	chances := n.chances()
 	r.SlotWaitP99S, r.SettledWaitP99S = spread(n.slotWaits(chances, false)).P99, spread(n.slotWaits(chances, true)).P99
 	ends := n.taskEnds()

@@ -48,6 +48,20 @@ func (n *Night) warmSince() map[string]map[*scenario.File][]float64 {
 	return since
 }
 
+// warmAt is when all that a job reads had entered a region, given one region of warmSince.
+func (n *Night) warmAt(j *job, files map[*scenario.File][]float64) (warm float64) {
+	for _, name := range j.Inputs {
+		f := n.files[name]
+		if files[f] == nil {
+			return math.Inf(1)
+		}
+		for _, r := range n.archive.Reads(j.Job, f) {
+			warm = max(warm, slices.Max(files[f][r.Offset/blockBytes:(r.Offset+r.Length-1)/blockBytes+1]))
+		}
+	}
+	return warm
+}
+
 // queued lists the stretches in which the job waited and no piece of it had a slot.
 func (n *Night) queued(j *job) (spans []scenario.Span) {
 	from := j.SubmitS
@@ -71,17 +85,7 @@ func (n *Night) chances() map[string][]chance {
 			if !j.Commits() || j.GPUs > 0 { // room does not say whether one of those fits
 				continue
 			}
-			warm := 0.0
-			for _, name := range j.Inputs {
-				f := n.files[name]
-				if files[f] == nil {
-					warm = math.Inf(1)
-					break
-				}
-				for _, r := range n.archive.Reads(j.Job, f) {
-					warm = max(warm, slices.Max(files[f][r.Offset/blockBytes:(r.Offset+r.Length-1)/blockBytes+1]))
-				}
-			}
+			warm := n.warmAt(j, files)
 			for _, span := range n.queued(j) {
 				span.From = max(span.From, warm)
 				if span.From < span.To {

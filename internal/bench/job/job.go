@@ -51,19 +51,22 @@ const (
 	Part       = "part"  // a merge was given a file; detail: its size, and the input's number, slice and attempt that it names
 	Read       = "read"  // it starts to read
 	Work       = "work"  // it starts to sleep; detail: the time slept at which it will stop
+	Due        = "due"   // it has come to a crash; answered with CrashNow, or else the next CrashAt
 	Saved      = "saved"
 	Done       = "done" // detail: the id in its result, or nothing for a step
 	Fail       = "fail" // detail: why
 )
 
-// CrashText is the detail of a Fail that the scenario has asked for.
-const CrashText = "the scenario has this attempt crash"
+// CrashNow answers Due if no other attempt has had that crash.
+const CrashNow time.Duration = -1
+
+var errCrash = errors.New("the scenario has this attempt crash")
 
 // A Brief is what the replay tells a job about itself.
 type Brief struct {
 	Compute         time.Duration
 	Pace            float64       // compute in each second of sleep; 0 is 1
-	CrashAt         time.Duration // the compute at which it exits 1; 0 is never
+	CrashAt         time.Duration // the compute at which it asks whether to exit 1; 0 is never
 	Fails           bool
 	OutputBytes     int
 	CheckpointBytes int // 0 if it cannot save
@@ -119,6 +122,7 @@ type program struct {
 	attempt string
 	inputs  []string
 	replay  *os.File
+	answers *bufio.Reader // of that
 	buffer  []byte
 	events  events
 	left    *countdown // of the current sleep; see Gauge
@@ -200,12 +204,12 @@ func (p *program) greet(socket, hello, name string) error {
 	if err != nil {
 		return err
 	}
-	p.replay = conn
+	p.replay, p.answers = conn, bufio.NewReader(conn)
 	if p.left, err = shareGauge(conn); err != nil {
 		return err
 	}
 	p.report(hello, p.attempt+" "+name)
-	if p.Brief, err = readBrief(bufio.NewReader(conn)); err != nil {
+	if p.Brief, err = readBrief(p.answers); err != nil {
 		return fmt.Errorf("ask the replay about job %s: %w", name, err)
 	}
 	if len(p.inputs) != p.Inputs {

@@ -24,7 +24,7 @@ func (p *program) runStep(socket, name string, args []string) error {
 	if err := p.greet(socket, HelloStep, fmt.Sprint(input, " ", slice, " ", name)); err != nil {
 		return err
 	}
-	p.events[0] = int(p.replay.Fd()) // A step catches no signal, which would take two threads, and the replay says no more.
+	p.events[0] = int(p.replay.Fd()) // A step catches no signal, which would take two threads, and the replay says nothing unasked.
 	sum := sha256.New()
 	fmt.Fprintf(sum, "%s:%d:%s:", name, input, slice)
 	if err := p.read(sum, p.size()); err != nil {

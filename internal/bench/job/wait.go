@@ -2,7 +2,6 @@ package job
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -84,10 +83,19 @@ func (p *program) read(to io.Writer, n int64) error {
 
 // sleepUntil sleeps until the job has slept that long in all, as a machine of pace 1 counts, or is told to stop, or crashes.
 func (p *program) sleepUntil(slept time.Duration) error {
-	if p.CrashAt > 0 && p.CrashAt <= slept {
-		slept, p.CrashAt = p.CrashAt, 0
-		return cmp.Or(p.sleepUntil(slept), errors.New(CrashText))
+	for p.CrashAt > 0 && p.CrashAt <= slept {
+		if err := p.sleep(p.CrashAt); err != nil {
+			return err
+		}
+		p.report(Due, "")
+		if _, err := fmt.Fscan(p.answers, &p.CrashAt); err != nil || p.CrashAt == CrashNow {
+			return cmp.Or(err, errCrash)
+		}
 	}
+	return p.sleep(slept)
+}
+
+func (p *program) sleep(slept time.Duration) error {
 	for {
 		p.left.rest = time.Duration(float64(max(0, slept-p.slept)) / p.Pace)
 		p.report(Work, fmt.Sprint(int64(slept)))

@@ -17,7 +17,7 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-// writeArchives makes the files of this machine's origins. One that nothing reads is left as a hole.
+// writeArchives makes the files of this machine's origins. One that nothing reads is left as a hole, and so are all if a server makes their contents.
 func (m *machine) writeArchives(ctx context.Context) error {
 	archive, read := m.scenario.Archive(), m.scenario.FilesRead()
 	for _, o := range m.scenario.Origins {
@@ -35,10 +35,13 @@ func (m *machine) writeArchives(ctx context.Context) error {
 					continue
 				}
 				path := filepath.Join(m.work.archive(origin), f.Path())
-				if err := errors.Join(ctx.Err(), writeArchived(archive, &f, path, first, read[f.Name])); err != nil {
+				made := m.archives[origin] != nil
+				if err := errors.Join(ctx.Err(), writeArchived(archive, &f, path, first, read[f.Name] && !made)); err != nil {
 					return err
 				}
-				first = path
+				if !made {
+					first = path
+				}
 			}
 			return nil
 		})

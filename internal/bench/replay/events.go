@@ -88,6 +88,8 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 	case move.Action != scenario.Partition && move.Action != scenario.Throttle && move.Action != scenario.Slow:
 	case m.gate != nil && cutsPilots(move):
 		undo = m.gate.Cut(move.Nodes, move.OneWay)
+	case m.gate != nil && move.Action == scenario.Throttle && move.Kind == scenario.KindSite:
+		m.gate.Throttle(move.Kind, move.Target, move.Factor)
 	case m.network == nil:
 		fault.Error = "left to whoever shapes the network"
 	case move.Action == scenario.Partition:

@@ -48,7 +48,7 @@ type machine struct {
 	archives map[string]*shaper.Archive // by origin, if they have limits
 
 	network *shaper.Network // nil when the network is a real one
-	// gate then stands in for it, for the pilots that will be cut off one by one. It neither delays nor limits.
+	// gate then stands in for it, for pilots that are cut off one by one, and for sites' links. It does not delay.
 	gate  *shaper.Network
 	proxy *shaper.Proxy // of either
 	// lookAhead is how early an event's target is resolved, so that all machines see the same leader.
@@ -81,6 +81,16 @@ func (m *machine) hosts(kind string) bool {
 	return slices.ContainsFunc(m.nodes, func(n node) bool { return n.Kind == kind && m.processes[n.Name] != nil })
 }
 
+// centralStores names those on this machine. Only they may deliver to a folder here, since a write to it crosses no link.
+func (m *machine) centralStores() (names []string) {
+	for i := range scenario.Stores {
+		if m.processes[scenario.StoreName(i)] != nil {
+			names = append(names, scenario.StoreName(i))
+		}
+	}
+	return names
+}
+
 // all runs f on each of this machine's processes that pick accepts, at once.
 func (m *machine) all(pick func(node) bool, f func(*process) error) error {
 	var group errgroup.Group
@@ -105,10 +115,14 @@ func (m *machine) client(region string) (*client.Client, error) {
 	return client.New(config)
 }
 
-func (m *machine) warmFiles(region string) (files []*scenario.File) {
-	index := m.scenario.FileIndex()
+// warmFiles lists this machine's part of those that a region holds at time 0: as large a part as it has of the region's caches.
+func (m *machine) warmFiles(region scenario.Region) (files []*scenario.File) {
+	index, turn := m.scenario.FileIndex(), 0
 	for _, w := range m.scenario.Warm {
-		if w.Region == region {
+		if w.Region != region.Name {
+			continue
+		}
+		if turn++; m.processes[region.CacheNodes[turn%len(region.CacheNodes)].Name] != nil {
 			files = append(files, &m.scenario.Files[index[w.File]])
 		}
 	}
@@ -153,18 +167,18 @@ func (m *machine) startServers(ctx context.Context) error {
 	}
 }
 
-// eachRegion runs f at once for the regions whose first cache is on this machine, with a client inside each.
-func (m *machine) eachRegion(f func(region string, inside *client.Client) error) error {
+// eachRegion runs f at once for the regions that have a cache on this machine, with a client inside each.
+func (m *machine) eachRegion(f func(region scenario.Region, inside *client.Client) error) error {
 	var group errgroup.Group
 	for _, r := range m.scenario.Regions {
-		if len(r.CacheNodes) > 0 && m.processes[r.CacheNodes[0].Name] != nil {
+		if slices.ContainsFunc(r.CacheNodes, func(c scenario.CacheNode) bool { return m.processes[c.Name] != nil }) {
 			group.Go(func() error {
 				inside, err := m.client(r.Name)
 				if err != nil {
 					return err
 				}
 				defer inside.Close()
-				return f(r.Name, inside)
+				return f(r, inside)
 			})
 		}
 	}
@@ -172,8 +186,8 @@ func (m *machine) eachRegion(f func(region string, inside *client.Client) error)
 }
 
 func (m *machine) warm(ctx context.Context) error {
-	return m.eachRegion(func(region string, inside *client.Client) error {
-		return users.Read(ctx, inside, m.log, region, m.warmFiles(region))
+	return m.eachRegion(func(region scenario.Region, inside *client.Client) error {
+		return users.Read(ctx, inside, m.log, region.Name, m.warmFiles(region))
 	})
 }
 
@@ -181,13 +195,13 @@ func (m *machine) warm(ctx context.Context) error {
 func (m *machine) probe(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	_ = m.eachRegion(func(region string, inside *client.Client) error {
+	_ = m.eachRegion(func(region scenario.Region, inside *client.Client) error {
 		if slices.ContainsFunc(m.moves, func(move scenario.Move) bool {
 			return (move.Action == scenario.Corrupt || move.Action == scenario.Rollback) && slices.ContainsFunc(m.nodes, func(n node) bool {
-				return n.Kind == scenario.KindCache && n.Region == region && slices.Contains(move.Nodes, n.Name)
+				return n.Kind == scenario.KindCache && n.Region == region.Name && slices.Contains(move.Nodes, n.Name)
 			})
 		}) {
-			_ = users.Read(ctx, inside, m.log, region, m.warmFiles(region)) // P3 lets a read fail
+			_ = users.Read(ctx, inside, m.log, region.Name, m.warmFiles(region)) // P3 lets a read fail
 		}
 		return nil
 	})
@@ -198,6 +212,9 @@ func (m *machine) night(ctx context.Context, zero time.Time, work func()) {
 	ctx, end := context.WithCancel(ctx)
 	m.limitArchives(true)
 	defer m.limitArchives(false)
+	if m.gate != nil {
+		m.gate.Start()
+	}
 	var watchers sync.WaitGroup
 	watchers.Go(func() { watch.Links(ctx, m.log, m.network) })
 	watchers.Go(func() { watch.Load(ctx, m.log, m.name) })

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -23,6 +22,8 @@ const (
 	central = "central"
 	// firstPort is that of a machine's first server; the others follow.
 	firstPort = 7440
+	// registerPort is where the users' machine takes claims of crashes.
+	registerPort = firstPort - 1
 )
 
 // A plan says where each process of a scenario runs. It lies beside the grid's
@@ -35,6 +36,9 @@ type plan struct {
 	Machines map[string]string `json:"machines"` // by process
 	Ports    map[string]int    `json:"ports"`    // by server
 }
+
+// registerPath is known only to those who have the plan.
+func (p *plan) registerPath() string { return "/" + p.Socket[1:] }
 
 // readMachines reads lines of "HOST PLACE...", and returns the hosts of each place.
 func readMachines(path string) (map[string][]string, error) {
@@ -52,12 +56,9 @@ func readMachines(path string) (map[string][]string, error) {
 // Spread assigns the scenario's processes to the machines listed in a file, and
 // makes the folder dir from which each of them starts its share.
 //
-// A line of the file is a host's name and the places it serves: "central", regions,
-// or single processes. Where a place has enough hosts, each server has one to itself.
+// A line of the file is a host's name and the places it serves: "central", regions, sites (for
+// their pilots) or single processes. Where a place has enough hosts, each server has one to itself.
 func Spread(s *scenario.Scenario, machinesFile, dir, policy string) error {
-	if slices.ContainsFunc(s.Jobs, func(j scenario.Job) bool { return len(j.Crashes) > 0 }) {
-		return errors.New("a scenario with crashes runs on one machine only: no machine would know which have happened on the others")
-	}
 	places, err := readMachines(machinesFile)
 	if err != nil {
 		return err
@@ -69,6 +70,8 @@ func Spread(s *scenario.Scenario, machinesFile, dir, policy string) error {
 		place := n.Region
 		if places[n.Name] != nil {
 			place = n.Name
+		} else if isPilot(n) && places[n.Site] != nil {
+			place = n.Site
 		} else if place == "" {
 			place = central
 		}

@@ -187,7 +187,7 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	}
 	u.ExitOnSave(o.ExitOnSave)
 	u.HideColumns = o.LearnColumns
-	if m.destinations, err = u.DeliverTo(m.work.path("destination"), o.DeliverAll); err != nil {
+	if m.destinations, err = u.DeliverTo(m.work.path("destination"), m.centralStores(), o.DeliverAll); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(u.Register(setUp), u.AddSoftware(setUp, m.work.path("software"))); err != nil {

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/shaper"
 	"example.org/tess/internal/bench/users"
+	"example.org/tess/internal/bench/witness"
 	"example.org/tess/internal/localgrid"
 )
 
@@ -91,6 +95,8 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 	}
 	if p.Users == share.Machine {
 		return m.leadShare(ctx, &p, self, share.Zero)
+	} else if m.witness != nil {
+		m.witness.ClaimAt(ctx, "http://"+net.JoinHostPort(p.Users, strconv.Itoa(registerPort))+p.registerPath())
 	}
 	if time.Now().After(share.Zero) {
 		err = m.catchUp(ctx, share.Zero)
@@ -110,9 +116,22 @@ func cutsPilots(move scenario.Move) bool {
 	return move.Action == scenario.Partition && (move.Kind == scenario.KindPilot || move.Kind == scenario.KindSite)
 }
 
-// gatePilots has the pilots that will be cut off call through a proxy on their machine. Nobody calls a pilot, so that is all their traffic.
+// gatePilots has the pilots that will be cut off, or whose site's link has a rate, call through a proxy on their machine.
+// Nobody calls a pilot, so that is all their traffic. A site on several machines has its rate divided by their slots.
 func (m *machine) gatePilots(ctx context.Context, nodes []localgrid.Node) (err error) {
-	m.gate = shaper.New(new(scenario.Topology))
+	all, here := map[string]float64{}, map[string]float64{}
+	for _, p := range m.scenario.Pilots {
+		if all[p.Site] += float64(p.Slots); m.processes[p.Name] != nil {
+			here[p.Site] += float64(p.Slots)
+		}
+	}
+	var sites scenario.Topology
+	limited := map[string]bool{}
+	for _, s := range m.scenario.Sites {
+		limited[s.Name] = s.LinkBytesPerS > 0
+		sites.Sites = append(sites.Sites, scenario.Site{Name: s.Name, LinkBytesPerS: s.LinkBytesPerS * here[s.Name] / max(all[s.Name], 1)})
+	}
+	m.gate = shaper.New(&sites)
 	if m.proxy, err = shaper.Listen(context.WithoutCancel(ctx), m.gate); err != nil {
 		return err
 	}
@@ -123,8 +142,10 @@ func (m *machine) gatePilots(ctx context.Context, nodes []localgrid.Node) (err e
 		}
 	}
 	for i, n := range nodes {
-		m.gate.Attach(shaper.Host{Name: n.Name}, n.Address)
-		if cut[n.Name] {
+		host := m.nodes[i].Host
+		host.Region = "" // which is the real network's business
+		m.gate.Attach(host, n.Address)
+		if cut[n.Name] || host.Kind == scenario.KindPilot && limited[n.Site] {
 			nodes[i].Proxy = m.proxy.URL(n.Name)
 		}
 	}
@@ -190,11 +211,34 @@ func (m *machine) catchUp(ctx context.Context, zero time.Time) error {
 	})
 }
 
+func (m *machine) serveRegister(ctx context.Context, p *plan) (*http.Server, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", ":"+strconv.Itoa(registerPort))
+	if err != nil {
+		return nil, fmt.Errorf("serve the register of crashes: %w", err)
+	}
+	register, mux := new(witness.Register), http.NewServeMux()
+	if m.witness != nil {
+		register = &m.witness.Register
+	}
+	mux.Handle("POST "+p.registerPath(), register)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }()
+	return server, nil
+}
+
 // leadShare is the share of the machine that plays the users.
 func (m *machine) leadShare(ctx context.Context, p *plan, self string, zero time.Time) error {
+	register, err := m.serveRegister(ctx, p)
+	if err != nil {
+		return err
+	}
+	defer register.Close()
 	var u *users.Users
-	err := m.setUpShare(ctx, zero, func(ctx context.Context) (err error) {
+	err = m.setUpShare(ctx, zero, func(ctx context.Context) (err error) {
 		if u, err = users.New(ctx, m.scenario, m.admin, m.log, self, p.Socket); err != nil {
+			return err
+		}
+		if m.destinations, err = u.DeliverTo(m.work.path("destination"), m.centralStores(), false); err != nil {
 			return err
 		}
 		return errors.Join(u.Register(ctx), u.AddSoftware(ctx, m.work.path("software")))

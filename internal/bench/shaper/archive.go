@@ -29,15 +29,16 @@ type Archive struct {
 }
 
 // ServeArchive starts one on a free loopback port. It has no rate limit until Limit.
-func ServeArchive(ctx context.Context, o scenario.Origin, dir string) (*Archive, error) {
+func ServeArchive(ctx context.Context, o scenario.Origin, files webdav.FileSystem) (*Archive, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	a := &Archive{Address: listener.Addr().String(), origin: o, all: pacerOf(o.ArchiveBytesPerS)}
 	a.lastRead.Store(new(time.Now()))
-	folder := &webdav.Handler{FileSystem: webdav.Dir(dir), LockSystem: webdav.NewMemLS()}
+	folder := &webdav.Handler{FileSystem: files, LockSystem: webdav.NewMemLS()}
 	a.server = &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", octets) // or the file would be read to guess it
 		switch r.Method {
 		case http.MethodGet:
 			file, _ := a.files.LoadOrStore(r.URL.Path, pacerOf(o.FileBytesPerS))

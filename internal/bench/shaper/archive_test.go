@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/webdav"
+
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -22,7 +24,7 @@ func TestAnArchiveLimitsEachFileAndAllTogether(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	a, err := ServeArchive(t.Context(), scenario.Origin{ArchiveBytesPerS: 400_000, FileBytesPerS: 200_000}, dir)
+	a, err := ServeArchive(t.Context(), scenario.Origin{ArchiveBytesPerS: 400_000, FileBytesPerS: 200_000}, webdav.Dir(dir))
 	if err != nil {
 		t.Fatal(err)
 	}

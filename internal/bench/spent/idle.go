@@ -69,25 +69,32 @@ func (c *Census) Queued(n int, needs Room, warmIn []string) {
 }
 
 // Idle counts the census's empty slots for a span. It deals the queued jobs out to them, first where their inputs are and then anywhere,
-// so that each job explains only as many slots as it would fill.
-func (s *Sheet) Idle(c *Census, during scenario.Span) {
+// so that each job explains only as many slots as it would fill. miss gives a region's Miss.
+func (s *Sheet) Idle(c *Census, miss func(region string) Use, during scenario.Span) {
 	shapes := slices.SortedFunc(maps.Keys(c.queues), func(a, b Room) int {
 		steady := map[bool]int{true: 1}
 		return cmp.Or(b.GPUs-a.GPUs, b.Cores-a.Cores, cmp.Compare(b.MemoryMB, a.MemoryMB), steady[b.Steady]-steady[a.Steady])
 	})
-	for _, use := range []Use{Held, NoData} {
-		filled := 0
+	for _, anywhere := range []bool{false, true} {
+		filled := map[string]int{}
 		for _, needs := range shapes {
 			q := c.queues[needs]
 			for i := 0; i < len(c.rooms) && q.jobs > 0; i++ {
-				for q.jobs > 0 && c.rooms[i].holds(needs) && (use == NoData || q.warm[c.regions[i]] > 0) {
-					c.rooms[i], filled = c.rooms[i].Take(1, needs), filled+needs.Cores
+				for q.jobs > 0 && c.rooms[i].holds(needs) && (anywhere || q.warm[c.regions[i]] > 0) {
+					c.rooms[i] = c.rooms[i].Take(1, needs)
+					filled[c.regions[i]] += needs.Cores
 					q.warm[c.regions[i]]--
 					q.jobs--
 				}
 			}
 		}
-		s.Spend(use, float64(filled), during)
+		for region, slots := range filled {
+			use := Held
+			if anywhere {
+				use = map[Use]Use{Link: FullLink, Origin: FreeLink}[miss(region)]
+			}
+			s.Spend(use, float64(slots), during)
+		}
 	}
 	free, wanted := 0, 0
 	for _, r := range c.rooms {

@@ -17,13 +17,14 @@ const (
 	Computing Use = iota
 	Redone        // computing that an interruption or a lost race threw away
 	Starting
-	Disk   // the program reads copied inputs, or writes saves and results
-	Cache  // bytes come from the region's caches, over the site's link
-	Link   // the region lacks them, and its link is full or cut
-	Origin // the region lacks them, and its link has room
-	NoData // a queued job fits, but its inputs are not in the region
-	Held   // a queued job fits and its inputs are there: the planner holds it back, or has yet to bind it
-	NoFit  // jobs are queued that need another kind of machine
+	Disk     // the program reads copied inputs, or writes saves and results
+	Cache    // bytes come from the region's caches, over the site's link
+	Link     // the region lacks them, and its link is full or cut
+	Origin   // the region lacks them, and its link has room
+	FullLink // a queued job fits, but its inputs are not in the region, whose link is full or cut
+	FreeLink // the same, though the link has room: no origin sends, or nothing was ordered
+	Held     // a queued job fits and its inputs are there: the planner holds it back, or has yet to bind it
+	NoFit    // jobs are queued that need another kind of machine
 	NoJob
 	// Sending is from a program's end until its output is safe. The slot has been given back, so this overlaps the others.
 	Sending

@@ -61,7 +61,8 @@ func useNames() [uses]string {
 	return [...]string{
 		Computing: "Computing", Redone: "Computing what was then lost", Starting: "Starting", Disk: "On disk",
 		Cache: "Reading from a cache, over the site's link", Link: "Waiting for the region's link", Origin: "Waiting for an origin",
-		NoData: "Empty: queued jobs' data is not in the region", Held: "Empty: a queued job could run here",
+		FullLink: "Empty: data is elsewhere, and the link is full", FreeLink: "Empty: data is elsewhere, and the link has room",
+		Held:  "Empty: a queued job could run here",
 		NoFit: "Empty: no queued job fits", NoJob: "Empty: no job", Sending: "Sending outputs, beside the rest",
 	}
 }

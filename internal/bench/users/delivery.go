@@ -12,18 +12,14 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/history"
-	"example.org/tess/internal/bench/scenario"
 )
 
 // DeliverTo has the tasks that say so, or all, delivered to a folder. It returns the destination that the grid then needs, if any.
-// Only the central stores may use it, since a write to a folder would cross no link.
-func (u *Users) DeliverTo(folder string, all bool) ([]*api.Destination, error) {
-	to := &api.Destination{Name: "centre", Url: folder, Durable: true}
-	for i := range scenario.Stores {
-		to.Stores = append(to.Stores, scenario.StoreName(i))
-	}
+// Only the stores that are named may use it, and without any nothing is delivered.
+func (u *Users) DeliverTo(folder string, stores []string, all bool) ([]*api.Destination, error) {
+	to := &api.Destination{Name: "centre", Url: folder, Durable: true, Stores: stores}
 	for i, b := range u.batches {
-		if all || b.jobs[0].Deliver {
+		if len(stores) > 0 && (all || b.jobs[0].Deliver) {
 			u.destination, b.seen, b.keeping = folder, map[string]stamp{}, &api.Keeping{Deliver: to.GetName() + ":" + b.key, DropCopies: all && i%2 == 1}
 		}
 	}

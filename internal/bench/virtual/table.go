@@ -35,6 +35,10 @@ func (w *world) survey() {
 			onLink[r.copyOf(t.file)] = true
 		}
 	}
+	miss := func(name string) spent.Use {
+		r := w.byName[name]
+		return spent.Miss((r.busy-last.busy[r])/(w.now-last.at), w.cutOff(r))
+	}
 	var census spent.Census
 	slots := map[spent.Use]int{}
 	for _, listed := range w.Pilots {
@@ -46,7 +50,7 @@ func (w *world) survey() {
 		for _, a := range p.attempts {
 			use := [over + 1]spent.Use{starting: spent.Starting, reading: spent.Cache, computing: spent.Computing, over: spent.Starting}[a.state]
 			if r := p.region; a.state == stalled && (a.awaits == nil || onLink[a.awaits] || w.cutOff(r)) {
-				use = spent.Miss((r.busy-last.busy[r])/(w.now-last.at), w.cutOff(r))
+				use = miss(r.name)
 			} else if a.state == stalled {
 				use = spent.Origin
 			}
@@ -59,7 +63,7 @@ func (w *world) survey() {
 		w.sheet.Spend(use, float64(n), during)
 	}
 	w.surveyQueue(&census)
-	w.sheet.Idle(&census, during)
+	w.sheet.Idle(&census, miss, during)
 }
 
 func (w *world) room(j *scenario.Job) spent.Room {

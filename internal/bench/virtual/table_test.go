@@ -37,7 +37,7 @@ func TestWhereTheTimeWentAgreesWithTheTally(t *testing.T) {
 	for name, pair := range map[string][2]float64{
 		"computing": {share(spent.Computing), r.SlotS.Computing / all},
 		"stalled":   {share(spent.Cache, spent.Link, spent.Origin), r.SlotS.Stalled / all},
-		"idle":      {share(spent.Starting, spent.NoData, spent.Held, spent.NoFit, spent.NoJob), r.SlotS.Idle / all},
+		"idle":      {share(spent.Starting, spent.FullLink, spent.FreeLink, spent.Held, spent.NoFit, spent.NoJob), r.SlotS.Idle / all},
 	} {
 		if math.Abs(pair[0]-pair[1]) > 0.01 {
 			t.Errorf("%s is %.3f of the table and %.3f of the tally", name, pair[0], pair[1])

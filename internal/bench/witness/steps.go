@@ -10,8 +10,8 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-// greet answers a program's first message, and names the crash that is in the brief. It returns nil for a job or step that the scenario lacks.
-func (w *Witness) greet(hello message) (*history.Execution, job.Brief, crash) {
+// greet answers a program's first message, and lists the crashes that it may come to. It returns nil for a job or step that the scenario lacks.
+func (w *Witness) greet(hello message) (*history.Execution, job.Brief, []crash) {
 	attempt, name, _ := strings.Cut(hello.detail, " ")
 	var input, slice string
 	if hello.what == job.HelloStep {
@@ -20,7 +20,7 @@ func (w *Witness) greet(hello message) (*history.Execution, job.Brief, crash) {
 	}
 	j := w.jobs[scenario.Label(name)]
 	if j == nil || j.Divisible() == (hello.what == job.Hello) {
-		return nil, job.Brief{}, crash{}
+		return nil, job.Brief{}, nil
 	}
 	run := &history.Execution{Job: j.Name, Attempt: attempt, FromS: hello.atS, ResumedS: hello.sleptS}
 	var brief job.Brief
@@ -29,7 +29,7 @@ func (w *Witness) greet(hello message) (*history.Execution, job.Brief, crash) {
 	case job.HelloStep:
 		run.Step = new(stepNumber(j, input, slice))
 		if *run.Step == history.NoStep {
-			return nil, job.Brief{}, crash{}
+			return nil, job.Brief{}, nil
 		}
 		steps := j.Steps(w.archive)
 		for _, earlier := range steps[:*run.Step] {
@@ -44,9 +44,9 @@ func (w *Witness) greet(hello message) (*history.Execution, job.Brief, crash) {
 	default:
 		brief = w.brief(j)
 	}
-	due, at := w.nextCrash(j, beginS, brief.Compute.Seconds())
-	brief.CrashAt = at
-	return run, brief, due
+	crashes := crashesIn(j, beginS, brief.Compute.Seconds())
+	brief.CrashAt = firstOf(crashes)
+	return run, brief, crashes
 }
 
 func stepNumber(j *scenario.Job, input, slice string) int {

@@ -27,6 +27,9 @@ const shortS = 0.03
 
 // A Witness listens to one machine's jobs.
 type Witness struct {
+	Register Register // of the replay, unless ClaimAt names another
+	claim    func(crash string) bool
+
 	scenario *scenario.Scenario
 	jobs     map[scenario.Label]*scenario.Job
 	archive  *scenario.Archive
@@ -38,7 +41,6 @@ type Witness struct {
 	mu       sync.Mutex
 	attempts map[string]*history.Execution
 	unlogged map[string]bool
-	crashed  map[crash]bool
 	paces    map[int]float64 // by the process id of a pilot
 }
 
@@ -50,8 +52,9 @@ func Listen(ctx context.Context, socket string, s *scenario.Scenario, log *histo
 	}
 	w := &Witness{
 		scenario: s, jobs: map[scenario.Label]*scenario.Job{}, archive: s.Archive(), log: log, listener: listener,
-		attempts: map[string]*history.Execution{}, unlogged: map[string]bool{}, crashed: map[crash]bool{}, paces: map[int]float64{},
+		attempts: map[string]*history.Execution{}, unlogged: map[string]bool{}, paces: map[int]float64{},
 	}
+	w.claim = w.Register.claim
 	for i := range s.Jobs {
 		w.jobs[s.Jobs[i].Name] = &s.Jobs[i]
 	}
@@ -113,24 +116,6 @@ func spans(input int, ranges []scenario.Range) (spans []job.Span) {
 	return spans
 }
 
-// A crash is one of a job's.
-type crash struct {
-	job   scenario.Label
-	which int
-}
-
-// nextCrash returns the job's first crash that has yet to happen in a stretch of its compute, and how far into that it comes, or 0.
-func (w *Witness) nextCrash(j *scenario.Job, from, length float64) (crash, time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for i, share := range j.Crashes {
-		if c, at := (crash{j.Name, i}), share*j.ComputeS-from; !w.crashed[c] && at >= 0 && at < length {
-			return c, max(1, scenario.Seconds(at))
-		}
-	}
-	return crash{}, 0
-}
-
 // SetPace says that the programs below a pilot's process compute at that pace.
 func (w *Witness) SetPace(pid int, pace float64) {
 	w.mu.Lock()
@@ -190,7 +175,7 @@ func (w *Witness) serve(conn net.Conn) {
 		return m, ok
 	}
 	last, _ := next()
-	run, brief, due := w.greet(last)
+	run, brief, crashes := w.greet(last)
 	if run == nil {
 		return
 	}
@@ -209,10 +194,13 @@ func (w *Witness) serve(conn net.Conn) {
 		if m.what == job.Part {
 			run.Parts = append(run.Parts, w.part(w.jobs[run.Job], m.detail))
 		}
-		if m.what == job.Fail && m.detail == job.CrashText {
-			w.mu.Lock()
-			run.Crashed, w.crashed[due] = true, true
-			w.mu.Unlock()
+		if m.what == job.Due && len(crashes) > 0 {
+			answer := firstOf(crashes[1:])
+			if run.Crashed = w.claim(crashes[0].name); run.Crashed {
+				answer = job.CrashNow
+			}
+			crashes = crashes[1:]
+			_, _ = fmt.Fprintln(conn, int64(answer))
 		}
 		account(run, last, m)
 		last = m
