@@ -15,6 +15,7 @@ import (
 
 func newGenerateCommand() *cobra.Command {
 	var o generate.Options
+	var quick bool
 	cmd := &cobra.Command{
 		Use:   "generate NAME SEED DIR",
 		Short: "Write a scenario folder",
@@ -30,12 +31,17 @@ func newGenerateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for i := 0; quick && i < len(s.Files); i++ {
+				s.Files[i].ContentSeed = scenario.QuickSeed + s.Files[i].ContentSeed
+			}
 			cmd.PrintErrf("%d jobs, %d files, %d pilots, %d events; at least %.1f s and %.0f MB from origins\n%v\n",
 				len(s.Jobs), len(s.Files), len(s.Pilots), len(s.Events), s.Bounds.FinishS, s.Bounds.LeastOriginBytes/1e6, describe(s))
 			return s.Save(args[2])
 		},
 	}
 	addScenarioFlags(cmd, &o)
+	// It is off so that folders stay as they were frozen. See journal/where-the-time-goes.md.
+	cmd.Flags().BoolVar(&quick, "quick-content", false, "give the files other bytes, which are ten times as quick to make; for replays of hundreds of GB")
 	return cmd
 }
 

@@ -19,7 +19,7 @@ func (m *machine) serveArchives(ctx context.Context) error {
 		if !o.Limited() || m.processes[o.Name] == nil {
 			continue
 		}
-		a, err := shaper.ServeArchive(ctx, o, shaper.Made(m.scenario, m.work.archive(o.Name)))
+		a, err := shaper.ServeArchive(ctx, o, shaper.Made(m.scenario, m.files, m.work.archive(o.Name)))
 		if err != nil {
 			return err
 		}

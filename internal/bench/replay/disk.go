@@ -19,7 +19,10 @@ import (
 
 // writeArchives makes the files of this machine's origins. One that nothing reads is left as a hole, and so are all if a server makes their contents.
 func (m *machine) writeArchives(ctx context.Context) error {
-	archive, read := m.scenario.Archive(), m.scenario.FilesRead()
+	if !m.hosts(scenario.KindOrigin) {
+		return nil
+	}
+	archive, read := m.files, m.scenario.FilesRead()
 	for _, o := range m.scenario.Origins {
 		if err := os.MkdirAll(m.work.archive(o.Name), 0o755); err != nil {
 			return err

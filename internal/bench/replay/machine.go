@@ -31,6 +31,7 @@ type machine struct {
 
 	name      string
 	scenario  *scenario.Scenario
+	files     *scenario.Archive
 	moves     []scenario.Move
 	nodes     []node // of all machines
 	processes map[string]*process

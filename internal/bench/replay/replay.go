@@ -61,7 +61,7 @@ func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *m
 	if err := errors.Join(os.MkdirAll(o.Out, 0o755), os.MkdirAll(work, 0o755)); err != nil {
 		return nil, err
 	}
-	m = &machine{scenario: s, moves: s.Timeline(), work: workDir(work), progress: o.Progress}
+	m = &machine{scenario: s, files: s.Archive(), moves: s.Timeline(), work: workDir(work), progress: o.Progress}
 	if m.out, err = filepath.Abs(o.Out); err != nil {
 		return nil, err
 	}

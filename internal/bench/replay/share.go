@@ -132,6 +132,7 @@ func (m *machine) gatePilots(ctx context.Context, nodes []localgrid.Node) (err e
 		sites.Sites = append(sites.Sites, scenario.Site{Name: s.Name, LinkBytesPerS: s.LinkBytesPerS * here[s.Name] / max(all[s.Name], 1)})
 	}
 	m.gate = shaper.New(&sites)
+	m.gate.Coarse = true
 	if m.proxy, err = shaper.Listen(context.WithoutCancel(ctx), m.gate); err != nil {
 		return err
 	}

@@ -1,9 +1,13 @@
 package scenario
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
 	"crypto/sha3"
+	"encoding/binary"
 	"fmt"
+	"strings"
 )
 
 const (
@@ -11,12 +15,20 @@ const (
 	ChunkBytes = 65536
 	// Steps is the number of parts in which a job works.
 	Steps = 16
+	// QuickSeed begins a content seed whose bytes are AES-CTR's, which are made about ten times as fast as SHAKE256's.
+	QuickSeed = "aes:"
 )
 
 // Content returns length bytes of the file from offset.
 func (f *File) Content(offset, length int64) []byte {
 	skip := offset % ChunkBytes
 	b := make([]byte, skip+length)
+	if strings.HasPrefix(string(f.ContentSeed), QuickSeed) {
+		key := sha256.Sum256([]byte(f.ContentSeed))
+		block, _ := aes.NewCipher(key[:]) // which takes any 32 bytes
+		cipher.NewCTR(block, binary.BigEndian.AppendUint64(make([]byte, 8), uint64((offset-skip)/aes.BlockSize))).XORKeyStream(b, b)
+		return b[skip:]
+	}
 	for at, i := int64(0), offset/ChunkBytes; at < int64(len(b)); at, i = at+ChunkBytes, i+1 {
 		shake := sha3.NewSHAKE256()
 		_, _ = fmt.Fprintf(shake, "%s:%d", f.ContentSeed, i)

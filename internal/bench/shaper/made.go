@@ -29,8 +29,8 @@ type made struct {
 }
 
 // Made returns the files of a scenario that have holes of their sizes in dir.
-func Made(s *scenario.Scenario, dir string) webdav.FileSystem {
-	m := &made{Dir: webdav.Dir(dir), archive: s.Archive(), files: map[string]*scenario.File{}}
+func Made(s *scenario.Scenario, archive *scenario.Archive, dir string) webdav.FileSystem {
+	m := &made{Dir: webdav.Dir(dir), archive: archive, files: map[string]*scenario.File{}}
 	for i := range s.Files {
 		m.files[s.Files[i].Path()] = &s.Files[i]
 	}

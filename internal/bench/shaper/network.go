@@ -58,6 +58,9 @@ type conditions struct {
 
 // A Network holds the links of a topology, and the faults now in force.
 type Network struct {
+	// Coarse gives limited connections larger segments and windows, since they go on over a real network, where each packet costs CPU.
+	Coarse bool
+
 	topology *scenario.Topology
 	links    map[string]*link
 	limits   map[[2]string][]*pacer // by kind and name; of a link, the way in and the way out

@@ -20,6 +20,7 @@ const (
 	// sender feels the link's rate and not that of loopback's megabyte buffers.
 	limitedSegment = 4096
 	limitedWindow  = 32 << 10
+	coarseTimes    = 4
 
 	smallBuffer = 4 << 10 // what an idle connection holds
 	largeBuffer = 256 << 10
@@ -126,7 +127,7 @@ func (p *Proxy) call(ctx context.Context, from, to Host, address string) (c call
 		return c, ctx.Err()
 	}
 	time.Sleep(c.there.delay + c.back.delay) // TCP's own handshake
-	c.server, err = dial(ctx, address, len(c.there.pacers) > 0)
+	c.server, err = dial(ctx, address, len(c.there.pacers) > 0, p.network.Coarse)
 	return c, err
 }
 
@@ -141,14 +142,17 @@ func (p *Proxy) join(ctx context.Context, c call, client net.Conn, sent io.Reade
 	<-ctx.Done()
 }
 
-func dial(ctx context.Context, address string, limited bool) (net.Conn, error) {
-	d := net.Dialer{}
+func dial(ctx context.Context, address string, limited, coarse bool) (net.Conn, error) {
+	d, times := net.Dialer{}, 1
+	if coarse {
+		times = coarseTimes
+	}
 	if limited {
 		d.Control = func(_, _ string, c syscall.RawConn) (err error) {
 			return errors.Join(c.Control(func(fd uintptr) {
 				err = errors.Join(
-					syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, limitedSegment),
-					syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, limitedWindow))
+					syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, times*limitedSegment),
+					syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, times*limitedWindow))
 			}), err)
 		}
 	}

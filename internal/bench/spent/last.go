@@ -83,7 +83,7 @@ func (l LastJob) why(boundS float64) string {
 		seconds float64
 	}
 	return slices.MaxFunc([]part{
-		{"waiting for a slot", l.SubmittedS + l.QueuedS + usual - boundS}, {"more work", l.WorkS - usual}, {"a slower machine", l.SlowS},
+		{"waiting in the queue", l.SubmittedS + l.QueuedS + usual - boundS}, {"more work", l.WorkS - usual}, {"a slower machine", l.SlowS},
 		{"a fault", l.LostS}, {"waiting for data", l.DataS}, {"waiting for its upload", l.SendingS},
 	}, func(a, b part) int { return cmp.Compare(a.seconds, b.seconds) }).name
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // readAhead is how many files are read at once. They are begun in order.
-const readAhead = 4
+const readAhead = 8
 
 // Read reads whole files through a region's caches, as `tess cat` does, and
 // records what came. It stops at the first that fails.
