@@ -38,6 +38,16 @@ func (c *contents) of(f *scenario.File) []byte {
 	return content()
 }
 
+// describeFiles has the archive work out the files' stored sizes on all cores, since each takes milliseconds.
+func (n *Night) describeFiles() {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for name := range n.FilesRead() {
+		workers.Go(func() error { n.archive.StoredSize(n.files[name]); return nil })
+	}
+	_ = workers.Wait()
+}
+
 // checkContent recomputes, from the seeds alone, every answer and every file read.
 func (n *Night) checkContent() {
 	contents, sums := new(contents), map[string]func() string{}

@@ -102,7 +102,6 @@ func (r *Report) Broken() []string { return slices.Concat(r.Violations, r.P6Viol
 // Judge checks every promise and computes every figure.
 func (n *Night) Judge() *Report {
 	r := &Report{Policy: cmp.Or(n.start.Policy, "default"), Machines: n.machines, ArchiveBytes: n.archiveBytes, Warnings: []string{}}
-	n.checkContent() // first, since it describes the files on all cores
 	if n.start.Peer {
 		for _, link := range n.linkTotals() {
 			r.InboundBytes += link.In
@@ -112,9 +111,11 @@ func (n *Night) Judge() *Report {
 		for _, j := range n.jobs {
 			n.checkRecords(j)
 		}
+		n.describeFiles()
 		n.checkFetches(r)
 		n.checkDisks()
 	}
+	n.checkContent()
 	n.checkDeliveries(r)
 	n.count(r)
 	r.Violations = append([]string{}, n.violations...)
