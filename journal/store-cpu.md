@@ -23,3 +23,9 @@ The last two changes of the four are kept. That run has no figure for release 0.
 
 After the change, AES was 16% of a profile, copies in memory 15%, hashing 9%, and reads and writes 35%. A byte still passes through TLS's buffer, HTTP's chunks, a frame and the pack's buffer, on several goroutines.
 Getting near 2.5 probably needs lanes that are not HTTP bodies, and that write their frames straight into the pack.
+
+## Measured again for 0.9, and left
+
+One output of 800 MB cost its two stores 7.3 s/GB, in one run on a busy Xeon VM. Of that, 19% was copies in eight places, none over 4%; 15% AES; 8% BLAKE3; 33% system calls; and the rest mostly waking goroutines.
+So the aim of 2.0 is missed by over three times, and no small change gains more than a few percent. The real night writes 0.8 PB, which at this rate keeps about 200 cores busy over all regions, beside 500,000 slots.
+Links limit uploads long before that does, so the lanes were not rewritten: they carry every output, and a mistake there loses one.
