@@ -419,7 +419,8 @@ type TreeState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kept          bool                   `protobuf:"varint,1,opt,name=kept,proto3" json:"kept,omitempty"`
 	UnderWay      bool                   `protobuf:"varint,2,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
-	Consents      bool                   `protobuf:"varint,3,opt,name=consents,proto3" json:"consents,omitempty"` // the origin would have its copy read now, though no job needs it
+	Consents      bool                   `protobuf:"varint,3,opt,name=consents,proto3" json:"consents,omitempty"` // the origin would have its copy read, though no job needs it
+	Busy          bool                   `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`         // but not now, since readers need its archive
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +472,13 @@ func (x *TreeState) GetUnderWay() bool {
 func (x *TreeState) GetConsents() bool {
 	if x != nil {
 		return x.Consents
+	}
+	return false
+}
+
+func (x *TreeState) GetBusy() bool {
+	if x != nil {
+		return x.Busy
 	}
 	return false
 }
@@ -1539,11 +1547,12 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
 	"\aconsent\x18\x02 \x01(\bR\aconsent\"@\n" +
 	"\x14LookForTreesResponse\x12(\n" +
-	"\x05trees\x18\x01 \x03(\v2\x12.tess.v1.TreeStateR\x05trees\"X\n" +
+	"\x05trees\x18\x01 \x03(\v2\x12.tess.v1.TreeStateR\x05trees\"l\n" +
 	"\tTreeState\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\bR\x04kept\x12\x1b\n" +
 	"\tunder_way\x18\x02 \x01(\bR\bunderWay\x12\x1a\n" +
-	"\bconsents\x18\x03 \x01(\bR\bconsents\"5\n" +
+	"\bconsents\x18\x03 \x01(\bR\bconsents\x12\x12\n" +
+	"\x04busy\x18\x04 \x01(\bR\x04busy\"5\n" +
 	"\x10OfferTreeRequest\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\"\x13\n" +
 	"\x11OfferTreeResponse\"m\n" +

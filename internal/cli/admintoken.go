@@ -146,7 +146,7 @@ A user's, robot's or admin's token goes into client.yaml. A server's goes to its
 A robot's name is closed to people from then on, whether they log in or are issued a token.`
 	f := cmd.Flags()
 	f.StringVar(&req.Region, "region", "", "the region of a relay, a cache, or a store that is not central")
-	f.StringVar(&req.Site, "site", "", "where a site-cache or a store stands; copies go to stores at different sites")
+	f.StringVar(&req.Site, "site", "", "where a site-cache, a store or an origin stands; copies go to different sites")
 	f.StringVar(&req.OnlyUser, "only-user", "", "limit a site's token to this `USER`'s jobs, for machines that cannot isolate jobs")
 	f.StringArrayVar(&req.Groups, "group", nil, "a user's group; may repeat, and the first one's weight counts")
 	f.Var((*units.Duration)(&life), "lifetime", "how long it lasts; 0 is until revoked (default 365d for a user, otherwise 0)")

@@ -19,7 +19,7 @@ func newOriginCommand() *cobra.Command {
 	options := node.Options{Copies: origin.Folders()}
 	var where archive.Config
 	var cfg origin.Config
-	var spool units.Size
+	var spool, hashRate units.Size
 	var rucioFile string
 	open := func() (err error) {
 		if cfg.Archive, err = archive.Open(where); err == nil && rucioFile != "" {
@@ -39,7 +39,7 @@ func newOriginCommand() *cobra.Command {
 	})
 	cmd.Use += " --archive LOCATION"
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
-		cfg.SpoolSize = int64(spool)
+		cfg.SpoolSize, cfg.HashRate = int64(spool), float64(hashRate)
 		if where.Remote() && !cmd.Flags().Changed("spool-size") {
 			cfg.SpoolSize = origin.DefaultSpool
 		}
@@ -64,6 +64,7 @@ func newOriginCommand() *cobra.Command {
 	f.StringVar(&where.OAuth, "archive-oauth", "", "a YAML `file` with the token_url, client_id, client_secret, scope and audience by which to get and renew bearer tokens")
 	f.StringVar(&rucioFile, "rucio", "", "a YAML `file` with Rucio's url, an account, and the rse that this archive is, so that users can add rucio:SCOPE:NAME")
 	f.BoolVar(&cfg.HashAhead, "hash-ahead", false, "read each file once before jobs need it, while readers leave the archive free, to make its hash tree (default: true, except for S3)")
+	f.Var(&hashRate, "hash-rate", "the most bytes of files that --hash-ahead hashes in a second (default: what the archive gives)")
 	f.Var(&spool, "spool-size", "disk in --dir for copies of the files just hashed, so that the archive sends them once (default: a quarter of what is free, at most 200GB; none for a folder)")
 	f.StringVar(&cfg.AccessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent")
 	return cmd

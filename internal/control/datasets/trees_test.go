@@ -22,9 +22,9 @@ import (
 // mirrored is a grid of real processes whose two origins read one folder of files through a server that counts.
 type mirrored struct {
 	grid
-	folder, url string
-	read        atomic.Int64
-	unread      int // the next file that no cache has
+	folder string
+	read   atomic.Int64
+	unread int // the next file that no cache has
 }
 
 const mirroredFiles, mirroredSize = 40, 1<<20 + 5
@@ -54,10 +54,7 @@ func startMirrored(t *testing.T, withChecksums bool, flags ...string) (m *mirror
 		files.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
-	m.url = server.URL
-	argv := m.Process("origin-0").Argv
-	argv[slices.Index(argv, "--archive")+1] = m.url
-	m.restart(func(string) {})
+	m.readFrom(server.URL)
 	var list strings.Builder
 	for i := range mirroredFiles {
 		name, data := mirroredFile(i)
@@ -68,17 +65,24 @@ func startMirrored(t *testing.T, withChecksums bool, flags ...string) (m *mirror
 		}
 		list.WriteString("\n")
 	}
-	stopMirror = m.addOrigin("mirror", m.url, flags...)
+	stopMirror = m.addOrigin("mirror", server.URL, flags...)
 	m.Write(m.Work, "list", []byte(list.String()))
 	m.add("--from", "list")
 	return m, stopMirror
 }
 
+// readFrom gives the first origin another archive.
+func (g grid) readFrom(location string) {
+	argv := g.Process("origin-0").Argv
+	argv[slices.Index(argv, "--archive")+1] = location
+	g.restart(func(string) {})
+}
+
 // restart lets something happen to the first origin's trees while it is down.
-func (m *mirrored) restart(meanwhile func(trees string)) {
-	m.Kill("origin-0")
-	meanwhile(filepath.Join(m.Process("origin-0").Dir, "trees"))
-	m.check(m.Start("origin-0"))
+func (g grid) restart(meanwhile func(trees string)) {
+	g.Kill("origin-0")
+	meanwhile(filepath.Join(g.Process("origin-0").Dir, "trees"))
+	g.check(g.Start("origin-0"))
 }
 
 func (m *mirrored) shows(text string) {

@@ -36,6 +36,7 @@ type Config struct {
 	SpoolSize int64            // bytes of disk for copies of files that were read whole; 0 for none, or DefaultSpool
 	Rucio     *rucio.Catalogue // nil for none
 	HashAhead bool             // its files may be read for their trees before a job needs them
+	HashRate  float64          // the most bytes of such files in a second, on average; 0 for no limit
 }
 
 type server struct {
@@ -43,6 +44,7 @@ type server struct {
 	archive   archive.Archive
 	rucio     *rucio.Catalogue
 	hashAhead bool
+	hashRate  float64
 	trees     *trees
 	egress    *rate.Limiter
 	accessLog *content.AccessLog
@@ -51,7 +53,7 @@ type server struct {
 
 // Run serves as an origin until ctx ends.
 func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
-	s := &server{Node: n, archive: cfg.Archive, rucio: cfg.Rucio, hashAhead: cfg.HashAhead, egress: rate.NewLimiter(rate.Inf, content.WideSize)}
+	s := &server{Node: n, archive: cfg.Archive, rucio: cfg.Rucio, hashAhead: cfg.HashAhead, hashRate: cfg.HashRate, egress: rate.NewLimiter(rate.Inf, content.WideSize)}
 	if s.accessLog, err = content.OpenAccessLog(cfg.AccessLog, n.Log); err != nil {
 		return err
 	}

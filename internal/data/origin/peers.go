@@ -153,7 +153,8 @@ func (s *server) Look(ctx context.Context, req *api.LookForTreesRequest) (*api.L
 	for _, file := range req.GetFiles() {
 		state := &api.TreeState{UnderWay: s.trees.preparing.find(key(file)) != nil}
 		state.Kept = s.trees.has(file)
-		state.Consents = req.GetConsent() && !state.GetKept() && s.hashAhead && !s.trees.preparing.turns.busy() && isOwn(file) && !s.trees.tape.Offline(ctx, file.GetPath())
+		state.Consents = req.GetConsent() && !state.GetKept() && s.hashAhead && isOwn(file) && !s.trees.tape.Offline(ctx, file.GetPath())
+		state.Busy = state.GetConsents() && s.trees.preparing.turns.busy()
 		resp.Trees = append(resp.Trees, state)
 	}
 	return resp, nil

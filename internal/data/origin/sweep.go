@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/origin/pace"
 )
 
 // Day work: each origin goes through the catalogue's datasets, the most urgent first, and gets the trees of which it is a keeper.
@@ -42,23 +43,27 @@ type sweep struct {
 type sweeper struct {
 	*trees
 	hashAhead bool
-	pace      *rate.Limiter
+	hashRate  float64
+	entries   *rate.Limiter
 	working   sync.WaitGroup
 	origins   string // as they were at the last round, since they decide who keeps what
 
 	mu     sync.Mutex
 	sweeps map[uint64]*sweep // by dataset
+	booked time.Time         // until when passes have used up hashRate
 }
 
 // sweep works in rounds of a lease, so that a dataset which is new or has become urgent waits no longer than that.
 func (s *server) sweep(ctx context.Context) error {
-	w := &sweeper{trees: s.trees, hashAhead: s.hashAhead, pace: rate.NewLimiter(sweepRate, sweepPage)}
+	w := &sweeper{trees: s.trees, hashAhead: s.hashAhead, hashRate: s.hashRate, entries: rate.NewLimiter(sweepRate, sweepPage)}
 	defer w.working.Wait()
 	for ctx.Err() == nil {
 		changed, lease := s.Changed(), s.Directory().Lease()
 		round, end := context.WithTimeout(ctx, lease)
-		if err := w.round(ctx, round); err != nil && round.Err() == nil {
-			s.Log.Debug("cannot learn which files need trees", "error", err)
+		if s.hashAhead || len(s.Directory().Servers(api.Role_ROLE_ORIGIN, "")) > 1 {
+			if err := w.round(ctx, round); err != nil && round.Err() == nil {
+				s.Log.Debug("cannot learn which files need trees", "error", err)
+			}
 		}
 		for round.Err() == nil && s.Directory().Lease() == lease {
 			select {
@@ -72,7 +77,7 @@ func (s *server) sweep(ctx context.Context) error {
 	return nil
 }
 
-// round begins work until it is over. Each dataset gets at least a page, however long the leader has taken.
+// round begins work until it is over. It does at least a page, however long the leader has taken.
 func (w *sweeper) round(ctx, round context.Context) error {
 	brief, cancel := context.WithTimeout(ctx, w.logPatience())
 	defer cancel()
@@ -113,7 +118,7 @@ func (w *sweeper) isDue(s *sweep) bool {
 }
 
 func (w *sweeper) page(ctx, round context.Context, d *api.SweptDataset, s *sweep) error {
-	if err := w.pace.WaitN(ctx, int(min(sweepPage, s.files-s.next))); err != nil {
+	if err := w.entries.WaitN(ctx, int(min(sweepPage, s.files-s.next))); err != nil {
 		return err
 	}
 	brief, cancel := context.WithTimeout(ctx, w.logPatience())
@@ -171,17 +176,27 @@ func (w *sweeper) get(ctx context.Context, file *api.File, mayMake bool) bool {
 	unchecked := file.Adler32 == nil && len(file.GetHash()) == 0
 	mayMake = mayMake && w.hashAhead && content.Holds(w.node.Name, file) && !w.trouble.doubts(file)
 	tree, seen := w.peers.borrow(ctx, file, mayMake && unchecked)
+	for tree == nil && slices.ContainsFunc(seen, func(s sighting) bool { return s.tree.GetBusy() }) && sleep(ctx, pace.Period) {
+		tree, seen = w.peers.borrow(ctx, file, true)
+	}
 	if tree != nil {
 		w.keep(file, tree)
 		return true
 	}
 	if !mayMake || slices.ContainsFunc(seen, func(s sighting) bool {
-		return s.tree.GetUnderWay() || unchecked && content.Holds(s.origin.GetName(), file) && !s.tree.GetConsents()
+		awaited := unchecked && content.Holds(s.origin.GetName(), file)
+		if awaited && s.tree == nil {
+			_ = w.trouble.mention(fmt.Errorf("makes no trees ahead of need for mirrored files with no checksum while it cannot ask the origin %s", s.origin.GetName()))
+		}
+		return s.tree.GetUnderWay() || awaited && !s.tree.GetConsents()
 	}) || w.tape.Offline(ctx, file.GetPath()) {
 		return false
 	}
 	// A copy that is missing or still arriving is nobody's trouble until a job needs it.
 	if listed, err := w.look(ctx, file.GetPath()); err != nil || listed.Size != file.GetSize() {
+		return false
+	}
+	if !sleep(ctx, w.book(file.GetSize())) {
 		return false
 	}
 	p := w.preparing.begin(key(file), byDay, func(p *preparation) (*content.Tree, error) {
@@ -199,4 +214,25 @@ func (w *sweeper) get(ctx context.Context, file *api.File, mayMake bool) bool {
 		_ = w.trouble.mention(fmt.Errorf("could not hash a file ahead of need: %w", p.err))
 	}
 	return w.has(file)
+}
+
+// book returns how long a pass must wait to keep to the operator's rate.
+func (w *sweeper) book(bytes int64) time.Duration {
+	if w.hashRate == 0 {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	wait := max(time.Until(w.booked), 0)
+	w.booked = time.Now().Add(wait + time.Duration(float64(bytes)/w.hashRate*float64(time.Second)))
+	return wait
+}
+
+// sleep reports whether ctx has lasted.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

@@ -59,14 +59,16 @@ func (t *turns) change(f func()) {
 
 // spare is the turns that readers leave.
 func (t *turns) spare() int {
-	return t.gauge.Turns() - t.wanted - len(t.queue) - max(t.ranges.now, int(t.ranges.mean+0.5))
+	return t.gauge.Turns() - t.wanted - t.demand()
 }
 
-// busy reports whether readers leave none.
+func (t *turns) demand() int { return len(t.queue) + max(t.ranges.now, int(t.ranges.mean+0.5)) }
+
+// busy reports whether a pass for another origin's day work would be in readers' way. Those that have turns may be such passes themselves.
 func (t *turns) busy() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.spare() <= 0
+	return t.demand() >= t.gauge.Turns()
 }
 
 func (t *turns) limit() int {
