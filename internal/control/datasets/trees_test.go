@@ -85,9 +85,9 @@ func (g grid) restart(meanwhile func(trees string)) {
 	g.check(g.Start("origin-0"))
 }
 
-func (m *mirrored) shows(text string) {
-	m.Helper()
-	m.Eventually(text, func() bool { return strings.Contains(m.Run("dataset", "show", "d"), text) })
+func (g grid) shows(text string) {
+	g.Helper()
+	g.Eventually(text, func() bool { return strings.Contains(g.Run("dataset", "show", "d"), text) })
 }
 
 // sample reads a few bytes of some cold files, and checks them and what they have cost the archive.
@@ -158,4 +158,28 @@ func TestFilesWithNoChecksumGetTreesFromBothCopies(t *testing.T) {
 		t.Errorf("by day the archive gave %d bytes for two copies of %d", read, mirroredFiles*mirroredSize)
 	}
 	m.sample("after the day")
+}
+
+func TestAFileThatIsStillArrivingIsNoTroubleByDayAndGetsItsTreeLater(t *testing.T) {
+	t.Parallel()
+	g, data := start(t, func(s *api.Settings) { s.LeaseS = 2 }), parceltest.Noise("file", 1000)
+	var list strings.Builder
+	for name, has := range map[string]int{"a-short": 10, "b-absent": -1, "c-wrong": 1000, "d-whole": 1000} {
+		fmt.Fprintf(&list, "run/%s\t1000\t%08x\n", name, adler32.Checksum(data))
+		if name == "c-wrong" {
+			g.Write(g.Archive, "run/"+name, make([]byte, has))
+		} else if has >= 0 {
+			g.Write(g.Archive, "run/"+name, data[:has])
+		}
+	}
+	g.Write(g.Work, "list", []byte(list.String()))
+	g.add("--from", "list")
+	g.shows(" 25.0% has trees")
+	for _, name := range []string{"a-short", "b-absent", "c-wrong"} {
+		g.Write(g.Archive, "run/"+name, data)
+	}
+	g.shows("100.0% has trees")
+	if log := string(must(os.ReadFile(g.LogPath("origin-0")))(g)); strings.Contains(log, "set a replica aside") {
+		t.Error(log)
+	}
 }

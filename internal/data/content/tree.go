@@ -145,6 +145,12 @@ func ReadTree(r io.Reader, want File) (*Tree, error) {
 	return t, nil
 }
 
+// Check returns ErrCorrupt unless every node is right.
+func (t *Tree) Check() error {
+	_, err := ReadTree(io.NewSectionReader(t.nodes, 0, t.Len()), t.File)
+	return err
+}
+
 func damagedTree(err error) error { return fmt.Errorf("read tree: %w: %w", err, ErrCorrupt) }
 
 // Len is the number of bytes that WriteTo writes.

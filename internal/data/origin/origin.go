@@ -152,7 +152,7 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	s.sentBytes.WithLabelValues(region).Add(float64(out.Sent()))
 	s.accessLog.Record(region, file.GetPath(), req.First*content.BlockSize, out.Sent())
 	if errors.Is(err, content.ErrCorrupt) {
-		s.trees.suspect(file)
+		s.trees.suspect(file, tree)
 		return fmt.Errorf("%q did not match its tree, and will be checked again: %s", file.GetPath(), err.Error())
 	}
 	return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 
@@ -66,17 +65,6 @@ func (t *trees) has(file *api.File) bool {
 		_ = closer.Close() // it was only read
 	}
 	return tree != nil
-}
-
-// dropIfDamaged checks every node of a stored tree, and reports whether the origin is now without one.
-func (t *trees) dropIfDamaged(file *api.File) bool {
-	f, err := t.openStored(file)
-	if err != nil {
-		return true
-	}
-	defer f.Close()
-	_, err = content.ReadTree(io.NewSectionReader(t.spool.reads.ReaderAt(f), 0, math.MaxInt64), content.File{Size: file.GetSize()})
-	return err != nil && os.Remove(f.Name()) == nil
 }
 
 // keep reports a failure, but the tree still serves those who have waited for it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -69,9 +70,11 @@ func (t *trees) isNamedBy(file *api.File) bool {
 
 // suspect follows a block that did not match its tree. The tree, the replica or only that transfer may be the bad one.
 // The tree can be checked by itself, and hashing again tells the other two apart.
-func (t *trees) suspect(file *api.File) {
+func (t *trees) suspect(file *api.File, tree *content.Tree) {
 	t.spool.drop(key(file))
-	if !t.dropIfDamaged(file) && t.trouble.standing(file) == nil {
+	if tree.Check() != nil {
+		_ = os.Remove(t.path(file)) // or the next read finds the damage again
+	} else if t.trouble.standing(file) == nil {
 		t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
 	}
 }

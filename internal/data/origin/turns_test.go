@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -88,4 +89,14 @@ type gatedBody struct {
 func (b gatedBody) Write(p []byte) (int, error) {
 	<-b.more
 	return b.ResponseWriter.Write(p)
+}
+
+func TestDayWorkKeepsToTheOperatorsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &sweeper{hashRate: 100}
+		time.Sleep(time.Hour) // which earns it nothing
+		if got, want := []time.Duration{w.book(200), w.book(50), w.book(1)}, []time.Duration{0, 2 * time.Second, 2500 * time.Millisecond}; !slices.Equal(got, want) {
+			t.Errorf("passes wait %v, want %v", got, want)
+		}
+	})
 }
