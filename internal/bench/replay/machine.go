@@ -140,6 +140,9 @@ func (m *machine) early(n node) bool {
 	return !isPilot(n) && (!m.offline(n) || slices.ContainsFunc(m.scenario.Warm, func(w scenario.Warm) bool { return w.Region == n.Region }))
 }
 
+// pollEvery is how often a machine asks whether the grid is ready. Each answer lists every server or dataset, and a hundred machines ask.
+const pollEvery = time.Second
+
 // startServers starts this machine's servers, and waits until the grid has heard from every machine's.
 func (m *machine) startServers(ctx context.Context) error {
 	if err := m.writeArchives(ctx); err != nil {
@@ -162,7 +165,7 @@ func (m *machine) startServers(ctx context.Context) error {
 		if len(missing) == 0 {
 			return nil
 		}
-		if flow.Sleep(ctx, 200*time.Millisecond) != nil {
+		if flow.Sleep(ctx, pollEvery) != nil {
 			return errors.Join(fmt.Errorf("no word from %v", missing[:min(len(missing), 8)]), err)
 		}
 	}

@@ -180,7 +180,7 @@ func (m *machine) awaitDatasets(ctx context.Context) {
 	}
 	for {
 		list, _ := m.admin.Datasets.ListDatasets(ctx, new(api.ListDatasetsRequest))
-		if len(list.GetDatasets()) >= len(names) || flow.Sleep(ctx, 200*time.Millisecond) != nil {
+		if len(list.GetDatasets()) >= len(names) || flow.Sleep(ctx, pollEvery) != nil {
 			return
 		}
 	}

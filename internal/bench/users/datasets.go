@@ -28,9 +28,20 @@ type dataset struct {
 // Register adds the datasets that are there at time 0 to the catalogue. Run adds the others.
 func (u *Users) Register(ctx context.Context) error {
 	s, read := u.scenario, u.scenario.FilesRead()
+	listed, err := u.admin.Datasets.ListDatasets(ctx, new(api.ListDatasetsRequest))
+	if err != nil {
+		return err
+	}
+	there := map[string]bool{} // from before this machine was run again
+	for _, d := range listed.GetDatasets() {
+		there[d.GetName()] = true
+	}
 	entries := make([]*api.File, len(s.Files))
 	if err := flow.Parallel(ctx, len(s.Files), parallel, func(_ context.Context, i int) error {
 		f := &s.Files[i]
+		if there[plainName(f.Dataset)] {
+			return nil
+		}
 		entries[i] = &api.File{Path: f.Path(), Size: u.archive.StoredSize(f), Origins: s.Holders(f.Origin)}
 		if len(entries[i].Origins) > 1 && read[f.Name] { // whoever mirrors an archive keeps its checksums
 			entries[i].Adler32 = new(adler32.Checksum(u.archive.Stored(f)))
@@ -48,7 +59,7 @@ func (u *Users) Register(ctx context.Context) error {
 		}
 		d.files, d.addedS = append(d.files, entries[i]), min(d.addedS, f.AddedS)
 	}
-	return each(ctx, slices.DeleteFunc(order, func(d *dataset) bool { return d.addedS > 0 }), u.add)
+	return each(ctx, slices.DeleteFunc(order, func(d *dataset) bool { return d.addedS > 0 || there[plainName(d.label)] }), u.add)
 }
 
 func (u *Users) add(ctx context.Context, d *dataset) error {
@@ -56,7 +67,7 @@ func (u *Users) add(ctx context.Context, d *dataset) error {
 	req := &api.AddDatasetRequest{Name: plainName(d.label), Key: plainName(d.label)}
 	for req.Files = range slices.Chunk(d.files, filesPerUpload) {
 		req.More = int(req.Offset)+len(req.Files) < len(d.files)
-		if _, err := u.admin.Datasets.AddDataset(ctx, req); err != nil {
+		if _, err := u.admin.WithPatience(5*time.Minute).Datasets.AddDataset(ctx, req); err != nil {
 			return fmt.Errorf("add the dataset %s: %w", d.label, err)
 		}
 		req.Offset += uint64(len(req.Files))

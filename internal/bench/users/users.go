@@ -70,9 +70,11 @@ type Users struct {
 	stores                                 *storeclient.Client
 }
 
+var plain = regexp.MustCompile(`^[a-z][a-z0-9-]{0,40}$`)
+
 // plainName keeps a name that the grid is sure to accept, and replaces any other.
 func plainName(label scenario.Label) string {
-	if ok, _ := regexp.MatchString(`^[a-z][a-z0-9-]{0,40}$`, string(label)); ok {
+	if plain.MatchString(string(label)) {
 		return string(label)
 	}
 	return fmt.Sprintf("x%.8x", sha256.Sum256([]byte(label)))
