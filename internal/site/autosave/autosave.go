@@ -68,6 +68,15 @@ type Config struct {
 	End func()
 }
 
+// A Connection is one of the program's over TCP, which has sent and read so many bytes.
+type Connection struct {
+	Local, Peer string
+	Sent, Read  int64
+}
+
+// Still is called while a program is frozen. It returns what a new connection must begin with to stand in for each, or declines the save.
+type Still func([]Connection) (greetings [][]byte, _ error)
+
 // A File is one of an image's.
 type File struct {
 	Name string

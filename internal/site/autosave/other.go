@@ -14,9 +14,9 @@ type Keeper struct{ trace.Companion }
 
 var errProcessor = errors.New("only programs of amd64 can be saved")
 
-func New(Config) (*Keeper, error)                                    { return nil, errProcessor }
-func (*Keeper) Prepare() error                                       { return errProcessor }
-func (*Keeper) Save(*trace.Frozen, *os.File, func()) ([]File, error) { return nil, errProcessor }
-func (*Keeper) Load(*os.File) (string, error)                        { return "", errProcessor }
-func (*Keeper) Resume(*trace.Frozen) error                           { return errProcessor }
-func (*Keeper) Exposed() string                                      { return "" }
+func New(Config) (*Keeper, error)                                   { return nil, errProcessor }
+func (*Keeper) Prepare() error                                      { return errProcessor }
+func (*Keeper) Save(*trace.Frozen, *os.File, Still) ([]File, error) { return nil, errProcessor }
+func (*Keeper) Load(*os.File) (string, error)                       { return "", errProcessor }
+func (*Keeper) Resume(*trace.Frozen) error                          { return errProcessor }
+func (*Keeper) Exposed() string                                     { return "" }

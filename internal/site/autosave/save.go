@@ -31,8 +31,8 @@ type saving struct {
 	memory  int64
 }
 
-// Save writes an image to an empty folder. If it has, it calls still before the program can go on. An error leaves the program unharmed.
-func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still func()) (files []File, err error) {
+// Save writes an image to an empty folder. An error leaves the program unharmed.
+func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File, err error) {
 	defer catch(&err)
 	k.checkTraits()
 	s := &saving{Keeper: k, frozen: f, since: time.Now(), names: map[uint64]string{}, objects: map[objectKey]int{}, mapped: map[int]map[[2]uint64]bool{}}
@@ -51,6 +51,7 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still func()) (files []File
 			decline("the program has System V objects")
 		}
 	}
+	s.stand(still)
 	defer s.store.close()
 	s.store.open(dir, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	k.asProgram(func() {
@@ -68,7 +69,6 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still func()) (files []File
 		files = append(files, File{pagesName(i), sums})
 	}
 	files = append(files, s.write(dir))
-	still()
 	return files, nil
 }
 

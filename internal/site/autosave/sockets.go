@@ -12,6 +12,8 @@ import (
 
 // A socket is a local one that listens, or whose other end is the program's too or has been closed.
 type socket struct {
+	Stream *stream // if it is that instead
+
 	Type     int
 	Name     string // if it listens
 	Backlog  uint64
@@ -26,13 +28,13 @@ type socket struct {
 func describeSocket(fd int, inode uint64, info string) socket {
 	const established, listens, bothWays = 1, 10, 3
 	option := func(name int) int { return must(unix.GetsockoptInt(fd, unix.SOL_SOCKET, name)) }
-	if option(unix.SO_DOMAIN) != unix.AF_UNIX {
-		decline("the program has a network socket open")
-	}
 	for _, timeout := range []int{unix.SO_RCVTIMEO, unix.SO_SNDTIMEO} {
 		if must(unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, timeout)).Nano() != 0 {
 			decline("a socket has a time limit")
 		}
+	}
+	if option(unix.SO_DOMAIN) != unix.AF_UNIX {
+		return socket{Stream: describeStream(fd)}
 	}
 	if option(unix.SO_PASSCRED) != 0 || option(unix.SO_RCVLOWAT) != 1 || option(unix.SO_PEEK_OFF) >= 0 || strings.Trim(field(info, "scm_fds"), "0") != "" {
 		decline("a socket has unusual options, or carries descriptors")
@@ -96,6 +98,10 @@ func (s *saving) pairSockets() {
 // makeSocket puts one on the shelf, with its peer.
 func (l *loaded) makeSocket(p puppet, i int) {
 	s := l.Files[i].Socket
+	if s.Stream != nil {
+		p.shelve(s.Stream.connect(p), l.fileFD(i))
+		return
+	}
 	if s.Name != "" {
 		p.shelve(p.call(unix.SYS_SOCKET, unix.AF_UNIX, uint64(s.Type)), l.fileFD(i))
 		if s.Name[0] == '/' {
@@ -129,7 +135,7 @@ func (l *loaded) makeSocket(p puppet, i int) {
 }
 
 func (s socket) finish(fd int) {
-	if must(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)) != s.Room {
+	if s.Stream == nil && must(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)) != s.Room {
 		check(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, s.Room/2)) // the kernel doubles it
 	}
 	if s.Shutdown != 0 {

@@ -299,6 +299,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if a.inputs, err = inputs.Open(ctx, inputs.Config{
 		Binding: a.b, Plan: a.plan, Span: a.span, Next: a.progress.Next(), Meter: a.meter, Wait: a.waitFor, Touched: a.watcher.Touched,
 		Streams: &a.runner.streams, Store: a.runner.store, Private: a.runner.cfg.Sandboxes.Isolation() != nil, Mounted: a.setup.tenant.Fuse,
+		Movable: a.autoSaves(), Address: a.savedLabel().Address,
 	}); err != nil {
 		return err
 	}

@@ -31,8 +31,9 @@ const labelName = "label"
 
 // A label says which run an image is of, and how to go back to the start of that.
 type label struct {
-	Run     []byte        `json:"run"` // a digest of all that it was given
-	End     int           `json:"end"` // of its steps
+	Run     []byte        `json:"run"`               // a digest of all that it was given
+	End     int           `json:"end"`               // of its steps
+	Address string        `json:"address,omitempty"` // of its streamed inputs
 	Printed [2]int64      `json:"printed"`
 	Ran     time.Duration `json:"ran_ns"`
 }
@@ -96,7 +97,7 @@ func (a *Attempt) digestOfRun(args []string) []byte {
 
 // runImaged runs the steps up to end, from the last image if there is one and it can be resumed.
 func (a *Attempt) runImaged(ctx context.Context, args []string, end int) error {
-	l := label{Run: a.digestOfRun(args), End: end, Printed: [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, Ran: a.progress.Ran}
+	l := label{Run: a.digestOfRun(args), End: end, Address: a.inputs.Address(), Printed: [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, Ran: a.progress.Ran}
 	cause := a.whyNoImages()
 	if saved := a.savedLabel(); len(a.progress.State) > 0 {
 		switch l.Printed, l.Ran = saved.Printed, saved.Ran; {
@@ -239,10 +240,18 @@ func (w *watch) takeImage(ctx context.Context) (declined, err error) {
 	var logs []parcel.Source
 	var cleared func() (bool, error)
 	var files []autosave.File
-	files, im.pause, declined = im.Take(dir, func() {
+	files, im.pause, declined = im.Take(dir, func(connections []autosave.Connection) (greetings [][]byte, _ error) {
+		for _, c := range connections {
+			greeting, err := a.inputs.Greeting(c.Local, c.Peer, c.Sent, c.Read)
+			if err != nil {
+				return nil, err
+			}
+			greetings = append(greetings, greeting)
+		}
 		a.box.Flush()
 		at, logs = restartPoint{stdout: a.stdout.Mark(), stderr: a.stderr.Mark()}, []parcel.Source{a.stdout.Snapshot(), a.stderr.Snapshot()}
 		cleared = a.inputs.Doubts()
+		return greetings, nil
 	})
 	var state []outputs.File
 	if declined == nil {

@@ -32,7 +32,7 @@ func newMover(t *testing.T, program string) *mover {
 	}
 	shown := waittest.QuietDir(t)
 	must(t, cmp.Or(os.Chmod(shown, 0o755), os.WriteFile(shown+"/library", []byte("version 1"), 0o644)))
-	m := &mover{machine: newImagingMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{shown} }), shown: shown}
+	m := &mover{machine: newImagingMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{shown} }, noStallCounts), shown: shown}
 	text, err := os.ReadFile("testdata/moved.py")
 	must(t, err)
 	m.b = autoSaved(shell(`exec python3 moved.py "$@"`, program, shown))
@@ -102,6 +102,18 @@ func TestAResumedProgramHasAllThatItHad(t *testing.T) {
 	}
 }
 
+func TestAResumedProgramGoesOnWithItsStreams(t *testing.T) {
+	for program, form := range map[string]api.StreamAs{"over_http": api.StreamAs_STREAM_AS_HTTP, "over_root": api.StreamAs_STREAM_AS_ROOT} {
+		t.Run(program, func(t *testing.T) {
+			m := newMover(t, program)
+			m.b.Program.Command = append(m.b.Program.Command, "{input}")
+			m.b.Program.Stream, m.b.Program.StreamAs, m.b.Inputs = true, form, []*api.Input{m.input("a", "0123456789")}
+			m.leave()
+			m.resumes()
+		})
+	}
+}
+
 func TestNoClockShowsTheTimeThatAProgramWasAway(t *testing.T) {
 	m := newMover(t, "clocks")
 	began := time.Now()
@@ -139,7 +151,7 @@ func TestAProgramThatFindsAClockWhichShowsTheGapBeginsAgain(t *testing.T) {
 func TestAProgramWithStateThatIsNotOnTheListIsNotSavedAndGoesOn(t *testing.T) {
 	for program, cause := range map[string]string{
 		"network": "network socket", "watcher": "inotify", "folder": "listing /usr/bin", "segment": "System V", "reaper": "prctl 36",
-		"limited": "processor time", "adjusted": "adjtimex", "terminal": "ptmx",
+		"limited": "processor time", "adjusted": "adjtimex", "terminal": "ptmx", "connected": "network connection",
 	} {
 		t.Run(program, func(t *testing.T) {
 			m := newMover(t, program)

@@ -25,13 +25,18 @@ type Images struct {
 	theirs *os.File
 }
 
-type imageOrder struct{ HasFolder bool }
+// An imageOrder asks for an image, or is what an autosave.Still has returned.
+type imageOrder struct {
+	Greetings [][]byte
+	Declined  string
+}
 
 type imageAnswer struct {
-	Still    bool // the program is frozen, and another answer follows
-	Files    []autosave.File
-	Pause    time.Duration
-	Declined string
+	Still       bool // the program is frozen, and another answer follows
+	Connections []autosave.Connection
+	Files       []autosave.File
+	Pause       time.Duration
+	Declined    string
 }
 
 // Saving returns why this machine cannot take images of programs, if it cannot.
@@ -71,12 +76,12 @@ func (i *Images) order(folder string) error {
 		return err
 	}
 	defer dir.Close()
-	return i.link.send(imageOrder{HasFolder: true}, dir)
+	return i.link.send(imageOrder{}, dir)
 }
 
 // Take has an image written to an empty folder, and calls still at its instant. An error leaves the program unharmed, if it still runs.
-func (i *Images) Take(folder string, still func()) (_ []autosave.File, pause time.Duration, _ error) {
-	for err := i.order(folder); ; err = i.link.send(imageOrder{}) {
+func (i *Images) Take(folder string, still autosave.Still) (_ []autosave.File, pause time.Duration, _ error) {
+	for err := i.order(folder); ; {
 		var answer imageAnswer
 		if err == nil {
 			_, err = i.link.receive(&answer)
@@ -91,7 +96,11 @@ func (i *Images) Take(folder string, still func()) (_ []autosave.File, pause tim
 		case !answer.Still:
 			return answer.Files, answer.Pause, nil
 		}
-		still()
+		var reply imageOrder
+		if reply.Greetings, err = still(answer.Connections); err != nil {
+			reply.Declined = err.Error()
+		}
+		err = i.link.send(reply)
 	}
 }
 
@@ -209,10 +218,16 @@ func (i *imager) take(dir *os.File, answer *imageAnswer) error {
 	}
 	defer func(began time.Time) { answer.Pause = time.Since(began) }(time.Now())
 	return i.run.Freeze(func(f *trace.Frozen) (err error) {
-		answer.Files, err = i.keeper.Save(f, dir, func() {
-			if i.link.send(imageAnswer{Still: true}) == nil {
-				_, _ = i.folder()
+		answer.Files, err = i.keeper.Save(f, dir, func(connections []autosave.Connection) ([][]byte, error) {
+			var reply imageOrder
+			err := i.link.send(imageAnswer{Still: true, Connections: connections})
+			if err == nil {
+				_, err = i.link.receive(&reply)
 			}
+			if reply.Declined != "" {
+				err = errors.New(reply.Declined)
+			}
+			return reply.Greetings, err
 		})
 		return err
 	})

@@ -16,14 +16,21 @@ import (
 // a connection are on this machine, so the kernel can tell: it resets one that is closed with bytes unread, and
 // lists how many wait in one that is open.
 
-type listener struct{ *net.TCPListener }
+type listener struct {
+	*net.TCPListener
+	conns *sync.Map // if set, lists them; see moving
+}
 
 func (l listener) Accept() (net.Conn, error) {
 	tcp, err := accept(l.TCPListener)
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: tcp, tcp: tcp}, nil
+	c := &conn{Conn: tcp, tcp: tcp, listed: l.conns}
+	if l.conns != nil {
+		l.conns.Store(tcp.RemoteAddr().String(), c)
+	}
+	return c, nil
 }
 
 // conn is an HTTP connection from a program. It finds out whether its last response was taken.
@@ -32,11 +39,13 @@ type conn struct {
 	net.Conn
 	tcp     *net.TCPConn
 	written atomic.Int64
+	listed  *sync.Map
 
 	mu       sync.Mutex
 	last     *response // nil once that is known
 	complete bool      // all of it has been written
 	gone     error     // how the program's end was closed
+	requests requests  // if it is listed
 	shut     bool      // ours is closed for writing
 }
 
@@ -71,6 +80,11 @@ func (c *conn) sent() int64 {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if c.listed != nil {
+		c.mu.Lock()
+		c.requests.note(p[:n])
+		c.mu.Unlock()
+	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -98,6 +112,9 @@ func (c *conn) judge() {
 
 // Close goes on listening while the last response's fate is unknown: a closed socket would not hear of a reset.
 func (c *conn) Close() error {
+	if c.listed != nil {
+		c.listed.CompareAndDelete(c.RemoteAddr().String(), c)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.last == nil || !c.complete {

@@ -95,7 +95,8 @@ type Session struct {
 	source Meter
 
 	expected []*api.Input // see Expect
-	root     *rootServer  // nil unless its URLs are root://
+	moving
+	root *rootServer // nil unless its URLs are root://
 
 	mu     sync.Mutex
 	run    *run     // nil between runs
@@ -117,7 +118,12 @@ func (s *Server) Open(inputs []*api.Input, first int, source Meter) (*Session, e
 		s.base, s.sessions = "http://"+tcp.Addr().String(), map[string]*Session{}
 		s.http = &http.Server{Handler: http.HandlerFunc(s.serve), MaxHeaderBytes: 1 << 20}
 		s.http.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) }
-		go s.http.Serve(listener{tcp}) //nolint:errcheck // it ends with Close
+		s.http.ConnState = func(c net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				c.(*conn).idle()
+			}
+		}
+		go s.http.Serve(listener{TCPListener: tcp}) //nolint:errcheck // it ends with Close
 	}
 	session := &Session{server: s, secret: rand.Text(), inputs: inputs, first: first, source: source}
 	session.prefix = s.base + "/" + session.secret
@@ -125,13 +131,7 @@ func (s *Server) Open(inputs []*api.Input, first int, source Meter) (*Session, e
 	return session, nil
 }
 
-func listen() (*net.TCPListener, error) {
-	tcp, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		return nil, fmt.Errorf("listen for streamed reads: %w", err)
-	}
-	return tcp, nil
-}
+func listen() (*net.TCPListener, error) { return listenAt("127.0.0.1:0") }
 
 // Close stops listening.
 func (s *Server) Close() {
@@ -197,7 +197,12 @@ func (s *Session) Close() {
 	}
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
-	delete(s.server.sessions, s.secret)
+	if s.server.sessions[s.secret] == s { // another may have taken its address
+		delete(s.server.sessions, s.secret)
+	}
+	if s.listener != nil {
+		_ = s.listener.Close()
+	}
 }
 
 func (s *Server) find(urlPath string) (*Session, *api.Input) {

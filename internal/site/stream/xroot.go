@@ -32,10 +32,12 @@ type rootServer struct {
 }
 
 // ServeRoot makes the session's URLs root:// ones. It comes before Begin.
-func (s *Session) ServeRoot() error {
-	tcp, err := listen()
-	if err != nil {
-		return err
+func (s *Session) ServeRoot() (err error) {
+	tcp := s.listener
+	if tcp == nil {
+		if tcp, err = listen(); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { tcp.Close() })
@@ -45,7 +47,7 @@ func (s *Session) ServeRoot() error {
 	go func() {
 		for ctx.Err() == nil {
 			if conn, err := accept(tcp); err == nil {
-				go s.root.serve(ctx, conn)
+				go s.root.serve(ctx, &counted{Conn: conn})
 			} else {
 				time.Sleep(tick) // it may be out of files
 			}
@@ -57,13 +59,15 @@ func (s *Session) ServeRoot() error {
 // rootConn is a connection from a program. Many requests may be open on it.
 type rootConn struct {
 	*rootServer
-	conn   net.Conn
+	conn   *counted
+	files  *rootFiles
 	hangUp context.CancelFunc
 
 	writing sync.Mutex // for a whole reply
 
-	mu    sync.Mutex
-	calls map[uint16]*rootCall // by stream
+	mu     sync.Mutex
+	calls  map[uint16]*rootCall // by stream
+	served int64                // see rests
 }
 
 // rootCall is a request that has yet to be answered.
@@ -75,7 +79,7 @@ type rootCall struct {
 	again chan bool
 }
 
-func (s *rootServer) serve(ctx context.Context, conn net.Conn) {
+func (s *rootServer) serve(ctx context.Context, conn *counted) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -84,9 +88,13 @@ func (s *rootServer) serve(ctx context.Context, conn net.Conn) {
 	if c.greet(in, files) != nil {
 		return
 	}
+	c.files, c.served = files, -1
+	s.session.conns.Store(conn.RemoteAddr().String(), c)
+	defer s.session.conns.CompareAndDelete(conn.RemoteAddr().String(), c)
 	for {
+		c.rests(conn.read.Load() - int64(in.Buffered()))
 		q, err := readRootRequest(in)
-		if err != nil {
+		if c.rests(-1); err != nil {
 			return
 		}
 		if c.repeats(q) {
@@ -120,6 +128,9 @@ func (c *rootConn) greet(in *bufio.Reader, files *rootFiles) error {
 	resp.run.requests.Done() // the run need not wait for a stranger
 	defer func() { resp.end(!resp.isLate()) }()
 	defer time.AfterFunc(askAgainTime, func() { resp.end(!resp.isLate()) }).Stop()
+	if greeted, err := files.takeOver(in); greeted || err != nil {
+		return err
+	}
 	if err := shakeHands(in, c.conn); err != nil {
 		return err
 	}

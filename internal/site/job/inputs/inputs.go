@@ -61,6 +61,9 @@ type Reads interface {
 	Left() error
 	// Doubts is Settle for a program that goes on. cleared reports whether its reads so far are known to be sound.
 	Doubts() (cleared func() (bool, error))
+	// Address and Greeting are those of a stream.Session.
+	Address() string
+	Greeting(local, peer string, sent, read int64) ([]byte, error)
 }
 
 // Config is what inputs need of their attempt and its machine.
@@ -82,6 +85,9 @@ type Config struct {
 	Private bool
 	// Mounted is set if the sandbox will have a FUSE mount for them.
 	Mounted bool
+	// Movable asks for URLs that a later attempt can have too. Address, if set, is that of an earlier attempt's.
+	Movable bool
+	Address string
 
 	files  []*api.Input
 	common bool // they are those of --with
@@ -134,18 +140,20 @@ func openPaired(ctx context.Context, cfg Config) (Inputs, error) {
 // none is the inputs of a job that has none. The other forms embed it for what does not concern them.
 type none struct{}
 
-func (none) Disk() int64                                        { return 0 }
-func (none) Await(context.Context, *sandbox.Sandbox, int) error { return nil }
-func (none) Show(context.Context, int, *rootfile.View) error    { return nil }
-func (none) Name(int) string                                    { return "" }
-func (none) Close(func(func()))                                 {}
-func (none) Check() error                                       { return nil }
-func (none) Unread() local.Items                                { return nil }
-func (none) Begin(func(error)) func()                           { return func() {} }
-func (none) End()                                               {}
-func (none) Failure() error                                     { return nil }
-func (none) Scouting() bool                                     { return false }
-func (none) StopAt(time.Time) bool                              { return false }
-func (none) Settle(context.Context)                             {}
-func (none) Left() error                                        { return nil }
-func (none) Doubts() func() (bool, error)                       { return func() (bool, error) { return true, nil } }
+func (none) Disk() int64                                           { return 0 }
+func (none) Await(context.Context, *sandbox.Sandbox, int) error    { return nil }
+func (none) Show(context.Context, int, *rootfile.View) error       { return nil }
+func (none) Name(int) string                                       { return "" }
+func (none) Close(func(func()))                                    {}
+func (none) Check() error                                          { return nil }
+func (none) Unread() local.Items                                   { return nil }
+func (none) Begin(func(error)) func()                              { return func() {} }
+func (none) End()                                                  {}
+func (none) Failure() error                                        { return nil }
+func (none) Scouting() bool                                        { return false }
+func (none) StopAt(time.Time) bool                                 { return false }
+func (none) Settle(context.Context)                                {}
+func (none) Left() error                                           { return nil }
+func (none) Address() string                                       { return "" }
+func (none) Greeting(string, string, int64, int64) ([]byte, error) { return nil, stream.ErrNotOurs }
+func (none) Doubts() func() (bool, error)                          { return func() (bool, error) { return true, nil } }

@@ -35,11 +35,18 @@ func openStreamed(cfg Config) (*streamed, error) {
 	}
 	session.Whole, session.Touched = cfg.Binding.GetProgram().GetWholeReads(), source.touched
 	session.Prompt = cfg.Binding.GetProgram().StreamsUnasked()
-	if cfg.Binding.GetProgram().Streaming() == api.StreamAs_STREAM_AS_ROOT {
-		if err := session.ServeRoot(); err != nil {
-			session.Close()
-			return nil, err
-		}
+	movable := cfg.Movable && !cfg.Mounted
+	if movable {
+		err = session.TakeAddress(cfg.Address)
+	}
+	if err == nil && cfg.Binding.GetProgram().Streaming() == api.StreamAs_STREAM_AS_ROOT {
+		err = session.ServeRoot()
+	} else if err == nil && movable {
+		session.ServeHTTPAtAddress()
+	}
+	if err != nil {
+		session.Close()
+		return nil, err
 	}
 	return &streamed{session: session, source: source, views: map[int]*api.Input{}}, nil
 }
@@ -95,6 +102,12 @@ func (in *streamed) Show(_ context.Context, i int, v *rootfile.View) error {
 }
 
 func (in *streamed) Name(i int) string { return in.session.URL(i) }
+
+func (in *streamed) Address() string { return in.session.Address() }
+
+func (in *streamed) Greeting(local, peer string, sent, read int64) ([]byte, error) {
+	return in.session.Greeting(local, peer, sent, read)
+}
 
 func (in *streamed) Begin(failed func(error)) (untold func()) {
 	if in.reading == nil {

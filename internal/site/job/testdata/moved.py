@@ -182,6 +182,35 @@ def handler():
     os.kill(os.getpid(), signal.SIGSEGV)
 
 
+def over_http():
+    import http.client, urllib.parse
+    url = urllib.parse.urlparse(sys.argv[3])
+    kept = http.client.HTTPConnection(url.netloc)
+    get = lambda c, part: c.request("GET", url.path, headers={"Range": "bytes=" + part}) or c.getresponse().read()
+    assert get(kept, "0-2") == b"012"
+    yield
+    assert get(kept, "3-5") == b"345" and get(http.client.HTTPConnection(url.netloc), "6-") == b"6789"
+
+
+def over_root():
+    import urllib.parse
+    url = urllib.parse.urlparse(sys.argv[3])
+    s = socket.create_connection((url.hostname, url.port))
+
+    def ask(code, parameters=b"", data=b""):
+        s.sendall(struct.pack(">HH16sI", 1, code, parameters, len(data)) + data)
+        _, status, size = struct.unpack(">HHI", s.recv(8, socket.MSG_WAITALL))
+        assert status == 0
+        return s.recv(size, socket.MSG_WAITALL)
+
+    s.sendall(struct.pack(">5I", 0, 0, 0, 4, 2012))
+    s.recv(16, socket.MSG_WAITALL)
+    ask(3007)
+    handle = ask(3010, data=url.path.encode())
+    yield
+    assert ask(3013, handle + struct.pack(">QI", 3, 3)) == b"345" and ask(3010, data=url.path.encode()) != handle
+
+
 def library():
     version = open(shown + "/library").read()
     yield
@@ -210,6 +239,13 @@ network, watcher, folder = holds(socket.socket), holds(libc.inotify_init), holds
 segment, reaper = holds(lambda: libc.shmget(0, 4096, 0o600)), holds(lambda: libc.prctl(36, 1, 0, 0, 0))
 limited, adjusted = holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))), holds(lambda: libc.adjtimex(bytes(512)))
 terminal = holds(os.openpty)
+
+
+def connected():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        ends = socket.create_connection(server.getsockname()), server.accept()
+    yield
+
 
 if __name__ == "__main__":
     print("begun", flush=True)
