@@ -5,7 +5,7 @@
 PREFIX has ROOT, uproot, Pythia and Dask, and the grid has the dataset "top" of one NanoAOD file. Each program has pilots of its own.
 One reclaim in five is SIGKILL. Meanwhile a cache is killed every ten seconds or so, and started again.
 """
-import concurrent.futures, glob, json, os, random, signal, subprocess, sys, tempfile, threading, time
+import concurrent.futures, glob, json, os, random, re, signal, subprocess, sys, tempfile, threading, time
 
 grid, prefix, seed = sys.argv[1:4]
 here = os.path.dirname(os.path.abspath(__file__)) + "/programs"
@@ -66,6 +66,9 @@ def run(name, reclaims):
 def compare(name):
     (_, _, want), (task, hops, got) = run(name, 0), run(name, 20)
     same = "out" in want and got == want
+    shown = tess("show", task, "--json")
+    resumed = sum(float(s) > 0 for s in re.findall(r'"resumed_s":([\d.]+)', shown))
+    print("resumed", resumed, set(re.findall(r'"(?:refused|declined)":"[^"]+', shown)), end=": ")
     print(name, "task", task, "reclaims", hops, "same" if same else f"DIFFERS in {[n for n in want if got.get(n) != want[n]]}", flush=True)
 
 

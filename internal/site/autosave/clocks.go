@@ -3,6 +3,7 @@
 package autosave
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -81,14 +82,16 @@ func (c *clocks) set(to reading) {
 	c.epochs = append(c.epochs, epoch{to.Clocks[unix.CLOCK_REALTIME] - offset, offset})
 }
 
-// shownDate turns a date that the machine has given a file into the program's.
+// shownDate turns a date that the machine has given a file into the program's. One in a gap becomes the moment of that.
 func (c *clocks) shownDate(date int64) int64 {
+	latest := int64(math.MaxInt64)
 	for _, e := range slices.Backward(c.epochs) {
 		if date >= e.from {
-			return date + e.offset
+			return min(date+e.offset, latest)
 		}
+		latest = e.from + e.offset
 	}
-	return date
+	return min(date, latest)
 }
 
 // realDate undoes that.

@@ -197,6 +197,17 @@ func (s *saving) savePipe(f *description, own int) {
 	}
 }
 
+// checkNamedPipes declines one that nobody writes to. Whether it is at its end depends on whether anybody ever has.
+func (s *saving) checkNamedPipes() {
+	for i, o := range s.Objects {
+		if o.Path != "" && !slices.ContainsFunc(s.Files, func(f description) bool {
+			return f.Kind == ofObject && f.Object == i && f.Flags&unix.O_ACCMODE != unix.O_RDONLY
+		}) {
+			decline("%s has no writer", o.Path)
+		}
+	}
+}
+
 func locksIn(info string) (locks []lock) {
 	for line := range strings.Lines(info) {
 		// lock:	1: POSIX  ADVISORY  WRITE 1000 fe:01:1234 0 EOF

@@ -103,21 +103,24 @@ func (k *Keeper) takeInventory() {
 // saveFolders reads every file, since a date does not show each write.
 func (s *saving) saveFolders() {
 	const mostEntries = 500_000
+	firsts := map[uint64]int{} // the entry of each inode's first name
 	s.walk(func(path string, stat unix.Statx_t) bool {
 		e := entry{Path: path, Mode: stat.Mode, Look: s.remember(stat)}
 		if g, has := s.given[path]; has && g.stamp == stampOf(stat) && g.digest == digestOf(path, stat) {
 			e.Given = g.digest
 		}
-		if e.Same = s.names[stat.Ino]; e.Same == "" || e.Given != "" {
-			e.Same, s.names[stat.Ino] = "", path
+		if first, has := firsts[stat.Ino]; !has {
+			firsts[stat.Ino], s.names[stat.Ino] = len(s.Entries), path
+		} else if e.Given == "" {
+			e.Same = s.Entries[first].Path
+		} else { // which must stay the file that was sent
+			s.Entries[first].Same, s.Entries[first].Content = path, content{}
 		}
 		list := make([]byte, 4096)
 		if n, err := unix.Llistxattr(path, list); errors.Is(err, unix.ERANGE) || n > 0 && strings.Contains("\x00"+string(list[:n]), "\x00user.") {
 			decline("%s has extended attributes", path)
 		}
 		switch kind := kindOf(stat.Mode); {
-		case e.Given != "" && stat.Nlink > 1:
-			decline("%s was sent, and now has several names", path)
 		case e.Given != "" || e.Same != "":
 		case kind == unix.S_IFLNK:
 			e.Target = must(os.Readlink(path))
@@ -153,7 +156,7 @@ func (s *saving) saveContent(f *os.File, size int64) content {
 		at = must(f.Seek(must(from, err), unix.SEEK_HOLE))
 		c.Windows.addRange(uint64(from), uint64(at))
 	}
-	c.Windows = s.store.keep(c.Windows, read)
+	c.Windows = s.store.keep(c.Windows, read, nil)
 	// A failed write-back may have dropped pages, and is told to whoever waits for the file next.
 	check(os.NewSyscallError("write back "+f.Name(), unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_AFTER)))
 	return c
@@ -185,9 +188,7 @@ func (l *loaded) makeFolders() {
 	})
 	for _, e := range l.Entries {
 		switch kind := kindOf(e.Mode); {
-		case kept[e.Path]:
-		case e.Same != "":
-			check(os.Link(e.Same, e.Path))
+		case kept[e.Path] || e.Same != "":
 		case kind == unix.S_IFDIR:
 			check(os.Mkdir(e.Path, 0o700))
 		case kind == unix.S_IFLNK:
@@ -200,13 +201,18 @@ func (l *loaded) makeFolders() {
 			check(unix.Mknod(e.Path, uint32(kind)|0o600, 0))
 		}
 	}
+	for _, e := range l.Entries {
+		if e.Same != "" {
+			check(os.Link(e.Same, e.Path))
+		}
+	}
 }
 
 func (l *loaded) finishFolders() {
 	const permissions = 0o7777
 	for _, e := range slices.Backward(l.Entries) {
 		now := lstat(e.Path)
-		if e.Given == "" && (l.Account == 0 || int(now.Uid) == l.Account) { // a sent file that is untouched must stay so
+		if e.Given == "" && e.Same == "" && (l.Account == 0 || int(now.Uid) == l.Account) { // a sent file that is untouched must stay so
 			dates := make([]unix.Timespec, 2)
 			for i := range dates {
 				if dates[i] = unix.NsecToTimespec(e.Look.Dates[i]); e.Look.Dates[i] == noDate {
@@ -218,6 +224,8 @@ func (l *loaded) finishFolders() {
 		if kindOf(e.Mode) != unix.S_IFLNK && now.Mode != e.Mode {
 			check(unix.Chmod(e.Path, uint32(e.Mode&permissions)))
 		}
+	}
+	for _, e := range l.Entries {
 		l.disguises.dress(lookOf(lstat(e.Path)), e.Look)
 	}
 }

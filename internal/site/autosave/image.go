@@ -16,7 +16,7 @@ import (
 )
 
 // format changes with anything in an image, or in the vDSO that its memory holds. An image of another is refused.
-const format = "tess image 1\n"
+const format = "tess image 2\n"
 
 const imageName = "image"
 
@@ -50,10 +50,13 @@ type process struct {
 	Traits          traits
 	Descriptors     []descriptor
 
-	Areas  []area
-	Memory windows
-	Layout [11]uint64 // as PR_SET_MM_MAP takes it
-	Auxv   []byte
+	// Forked says that it runs its parent's program, and so can share that one's pages again. Changes has those that it does not.
+	Forked  bool
+	Changes windows
+	Areas   []area
+	Memory  windows
+	Layout  [11]uint64 // as PR_SET_MM_MAP takes it
+	Auxv    []byte
 
 	Actions [64]action
 	Signals []signal
@@ -62,6 +65,7 @@ type process struct {
 	Threads []*thread // the first first
 
 	puppet puppet
+	parent *process // nil for the first, and for an orphan
 }
 
 type thread struct {

@@ -3,14 +3,13 @@
 package autosave
 
 import (
+	"cmp"
 	"encoding/binary"
 	"os"
 	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"example.org/tess/internal/site/seccomp"
 )
 
 // An area is one mapping.
@@ -21,6 +20,8 @@ type area struct {
 	// It maps a file by its Path, or else the Object with that index, or else -1 and nothing.
 	Path   string
 	Object int
+	// Inherited says that it comes with the fork, so that only the pages which differ from the parent's are saved.
+	Inherited bool
 
 	inode uint64
 	own   bool // some of its pages are not its file's
@@ -28,6 +29,11 @@ type area struct {
 
 func (a area) has(flag string) bool { return slices.Contains(a.Flags, flag) }
 func (a area) shared() bool         { return a.has("ms") }
+
+// isPlain reports whether it is ordinary memory, which a fork shares until it is written to.
+func (a area) isPlain() bool {
+	return a.Path == "" && a.Object < 0 && a.Protection == unix.PROT_READ|unix.PROT_WRITE && !a.shared() && !a.has("gd") && !a.has("dc") && !a.has("wf")
+}
 
 func (a area) isKernels() bool {
 	return slices.Contains([]string{"[vvar]", "[vvar_vclock]", "[vsyscall]", "[vdso]"}, a.Path)
@@ -58,11 +64,12 @@ func areasOf(process int) (all []area) {
 // surveyMemory lists a process's areas, less the pad, and declines those of unknown kinds.
 func (s *saving) surveyMemory(p *process, pad uint64) {
 	vdso := vdsoOf(p.ID)
+	p.Forked = p.parent != nil && p.parent.Program == p.Program && vdsoOf(p.Parent) == vdso
 	for _, a := range areasOf(p.ID) {
 		switch {
 		case a.From == pad, a.isKernels() && a.From != vdso:
 			continue
-		case a.From == vdso:
+		case a.isKernels():
 			a.To, a.Path, a.Flags = a.From+page, "", nil
 		case a.has("io") || a.has("pf") || a.has("ht") || a.has("um") || a.has("uw") || a.has("ss") || a.has("dp") || strings.HasPrefix(a.Path, "/SYSV"):
 			decline("the program has mapped a device, or special memory (%s)", a.Path)
@@ -75,40 +82,67 @@ func (s *saving) surveyMemory(p *process, pad uint64) {
 		case !strings.HasSuffix(a.Path, deleted):
 			s.use(a.Path, true)
 		}
+		a.Inherited = p.Forked && a.isPlain() && slices.ContainsFunc(p.parent.Areas, func(o area) bool { return o.isPlain() && o.From <= a.From && a.To <= o.To })
 		p.Areas = append(p.Areas, a)
+	}
+}
+
+// memoryOf reads a frozen process's.
+type memoryOf struct{ pagemap, all *os.File }
+
+func openMemory(id int) memoryOf {
+	return memoryOf{must(os.Open(proc(id, "pagemap"))), must(os.Open(proc(id, "mem")))}
+}
+
+func (m memoryOf) close() { _, _ = m.pagemap.Close(), m.all.Close() }
+
+// read does without process_vm_readv. That pins pages, for which the kernel gives a process its own copy of each that it shares.
+func (m memoryOf) read(into []byte, at uint64) { must(m.all.ReadAt(into, int64(at))) }
+
+// ownPages lists those of an area that any of some processes has, and that are not a file's.
+func ownPages(a *area, into *windows, of ...memoryOf) {
+	const batch, present, swapped, ofFile, guard = 4096, 1 << 63, 1 << 62, 1 << 61, 1 << 58
+	entries := make([]byte, 8*batch)
+	for at := a.From; at < a.To; at += batch * page {
+		var own, guarded [batch]bool
+		some := entries[:8*min(batch, (a.To-at)/page)]
+		for _, m := range of {
+			must(m.pagemap.ReadAt(some, int64(at/page*8)))
+			for i := range len(some) / 8 {
+				e := binary.LittleEndian.Uint64(some[8*i:])
+				own[i], guarded[i] = own[i] || e&(present|swapped) != 0 && e&ofFile == 0, guarded[i] || e&guard != 0
+			}
+		}
+		for i := range own {
+			if own[i] && !guarded[i] {
+				into.add(at+uint64(i)*page, a.Path != "" || a.Object >= 0)
+			}
+		}
 	}
 }
 
 // saveMemory takes the pages that are the process's own, and those of files that have no name.
 func (s *saving) saveMemory(p *process) {
-	const batch, present, swapped, ofFile, guard = 4096, 1 << 63, 1 << 62, 1 << 61, 1 << 58
-	pagemap, memory := must(os.Open(proc(p.ID, "pagemap"))), must(os.Open(proc(p.ID, "mem")))
-	defer pagemap.Close()
-	defer memory.Close()
-	read := func(into []byte, at uint64) {
-		if n := len(seccomp.Peek(p.ID, at, into)); n < len(into) { // which is quicker, but heeds the pages' protection
-			must(memory.ReadAt(into[n:], int64(at)+int64(n)))
-		}
+	own, parents := openMemory(p.ID), memoryOf{}
+	defer own.close()
+	if p.Forked {
+		parents = openMemory(p.Parent)
+		defer parents.close()
 	}
-	entries := make([]byte, 8*batch)
 	for i := range p.Areas {
 		a := &p.Areas[i]
 		if strings.HasSuffix(a.Path, deleted) {
-			s.saveMapped(a, read)
+			s.saveMapped(a, own.read)
 		}
-		for at := a.From; at < a.To && a.own && !a.shared(); at += batch * page {
-			some := entries[:8*min(batch, (a.To-at)/page)]
-			must(pagemap.ReadAt(some, int64(at/page*8)))
-			for j := 0; j < len(some); j += 8 {
-				if e := binary.LittleEndian.Uint64(some[j:]); e&(present|swapped) != 0 && e&(ofFile|guard) == 0 {
-					p.Memory.add(at+uint64(j/8)*page, a.Path != "" || a.Object >= 0)
-				}
-			}
+		if a.Inherited {
+			ownPages(a, &p.Changes, own, parents)
+		} else if a.own && !a.shared() {
+			ownPages(a, &p.Memory, own)
 		}
 	}
-	p.Memory = s.store.keep(p.Memory, read)
-	if s.memory += p.Memory.size(); s.Memory > 0 && s.memory > s.Memory {
-		decline("the program's processes share so much memory that, resumed apart, they would pass its --memory")
+	p.Memory, p.Changes = s.store.keep(p.Memory, own.read, nil), s.store.keep(p.Changes, own.read, parents.read)
+	if s.memory += p.Memory.size() + p.Changes.size(); s.Memory > 0 && s.memory > s.Memory {
+		decline("the program's processes share memory that they would each have once resumed, and would then pass its --memory")
 	}
 }
 
@@ -138,29 +172,40 @@ func (s *saving) saveMapped(a *area, read func([]byte, uint64)) {
 	part.addRange(a.Offset, a.Offset+size)
 	c := &s.Objects[a.Object].Content
 	c.Size = max(c.Size, int64(a.Offset+size))
-	c.Windows = append(c.Windows, s.store.keep(part, func(into []byte, at uint64) { read(into, at-a.Offset+a.From) })...)
+	c.Windows = append(c.Windows, s.store.keep(part, func(into []byte, at uint64) { read(into, at-a.Offset+a.From) }, nil)...)
 }
 
-// freePlace returns an address for a pad, where neither a blank process nor the one that it is to become has anything.
-func freePlace(areas ...[]area) uint64 {
+// freePlace returns an address for a pad, where neither a blank process nor any that is to be made has anything.
+func freePlace(blank []area, all []*process) uint64 {
+	for _, p := range all { // which may inherit it
+		blank = append(blank, p.Areas...)
+	}
 	const step = 1 << 36
 	for at := uint64(step); ; at += step {
-		if !slices.ContainsFunc(slices.Concat(areas...), func(a area) bool { return a.From < at+page+padSize && at < a.To }) {
+		if !slices.ContainsFunc(blank, func(a area) bool { return a.From < at+page+padSize && at < a.To }) {
 			return at
 		}
 	}
 }
 
-// fillMemory gives a process that has just had its exec the image's areas, in place of its own.
+// fillMemory gives a process that has just had its exec or its fork the image's areas, in place of its own.
 func (l *loaded) fillMemory(q puppet, p *process) {
+	kept := append(slices.DeleteFunc(slices.Clone(p.Areas), func(a area) bool { return !a.Inherited }), area{From: q.gadget, To: q.pad + padSize})
+	slices.SortFunc(kept, func(a, b area) int { return cmp.Compare(a.From, b.From) })
 	for _, a := range areasOf(q.id) {
-		if a.From != q.gadget && a.From != q.pad && a.Path != "[vsyscall]" {
-			q.try(unix.SYS_MUNMAP, a.From, a.To-a.From) // the kernel may have sealed its own, which is in the way only by chance
+		for _, k := range append(kept, area{From: a.To, To: a.To}) {
+			if end := min(k.From, a.To); a.From < end {
+				q.try(unix.SYS_MUNMAP, a.From, end-a.From) // the kernel may have sealed its own, which is in the way only by chance
+			}
+			a.From = max(a.From, k.To)
 		}
 	}
 	advice := map[string]uint64{"dc": unix.MADV_DONTFORK, "wf": unix.MADV_WIPEONFORK, "dd": unix.MADV_DONTDUMP, "hg": unix.MADV_HUGEPAGE, "nh": unix.MADV_NOHUGEPAGE}
 	var closed []area // to writes, once they are filled
 	for _, a := range p.Areas {
+		if a.Inherited {
+			continue
+		}
 		flags, protection, mode, fd := uint64(unix.MAP_FIXED_NOREPLACE|unix.MAP_PRIVATE), a.Protection, unix.O_RDONLY, none
 		if a.shared() {
 			flags = unix.MAP_FIXED_NOREPLACE | unix.MAP_SHARED
@@ -192,7 +237,7 @@ func (l *loaded) fillMemory(q puppet, p *process) {
 			}
 		}
 	}
-	l.store.fill(p.Memory, func(data []byte, at uint64) { poke(q.id, at, data) })
+	l.store.fill(slices.Concat(p.Memory, p.Changes), func(data []byte, at uint64) { poke(q.id, at, data) })
 	for _, a := range closed {
 		q.call(unix.SYS_MPROTECT, a.From, a.To-a.From, a.Protection)
 	}

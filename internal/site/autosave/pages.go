@@ -90,7 +90,7 @@ func openIn(dir *os.File, name string, flags int) *os.File {
 
 func (s *store) open(dir *os.File, flags int) {
 	for i := range s.files {
-		s.files[i], s.buffers[i] = openIn(dir, pagesName(i), flags), make([]byte, windowSize)
+		s.files[i], s.buffers[i] = openIn(dir, pagesName(i), flags), make([]byte, 2*windowSize)
 	}
 	var disk unix.Statfs_t
 	check(unix.Fstatfs(int(dir.Fd()), &disk))
@@ -113,7 +113,7 @@ func (s *store) each(all windows, do func(worker int, w *window, buffer []byte))
 			defer next.Store(int64(len(all)))
 			defer catch(&errs[worker])
 			for i := next.Add(1) - 1; i < int64(len(all)); i = next.Add(1) - 1 {
-				do(worker, &all[i], s.buffers[worker])
+				do(worker, &all[i], s.buffers[worker][:windowSize])
 			}
 		})
 	}
@@ -124,19 +124,25 @@ func (s *store) each(all windows, do func(worker int, w *window, buffer []byte))
 }
 
 //nolint:gochecknoglobals // it is never written to
-var zeros [page]byte
+var zeros [windowSize]byte
 
-// keep reads the windows' pages, and returns those that are not zeros.
-func (s *store) keep(all windows, read func(into []byte, at uint64)) windows {
+// keep reads the windows' pages, and returns those that differ from what base reads, or else from zeros.
+func (s *store) keep(all windows, read, base func(into []byte, at uint64)) windows {
 	s.each(all, func(worker int, w *window, buffer []byte) {
+		was := zeros[:]
+		if base != nil {
+			was = s.buffers[worker][windowSize:]
+		}
 		if w.Pages != none {
 			clear(buffer)
 		}
 		for from, to := range w.runs() {
-			read(buffer[from:to], w.At+from)
+			if read(buffer[from:to], w.At+from); base != nil {
+				base(was[from:to], w.At+from)
+			}
 		}
 		for i := range uint64(64) {
-			if w.exact>>i&1 == 0 && bytes.Equal(buffer[i*page:][:page], zeros[:]) {
+			if w.exact>>i&1 == 0 && bytes.Equal(buffer[i*page:][:page], was[i*page:][:page]) {
 				w.Pages &^= 1 << i
 			}
 		}

@@ -91,7 +91,7 @@ func (k *Keeper) Resume(f *trace.Frozen) (err error) {
 		check(ErrBusy)
 	}
 	setMask(first.ID, none)
-	first.puppet = l.blank(puppet{id: first.ID, await: f.Await}, first)
+	first.puppet = l.blank(puppet{id: first.ID, await: f.Await})
 	l.fillShelf(first.puppet)
 	l.makeFamily()
 	for _, p := range l.living() {
@@ -127,9 +127,9 @@ func (u usage) since(now usage) usage {
 }
 
 // blank gives a process that has just had its exec a gadget and a pad that are out of the way.
-func (l *loaded) blank(q puppet, p *process) puppet {
+func (l *loaded) blank(q puppet) puppet {
 	q.gadget = l.clocks.writeVDSO(q.id) + gadgetAt
-	at := freePlace(areasOf(q.id), p.Areas)
+	at := freePlace(areasOf(q.id), l.Processes)
 	const fixed = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
 	q.call(unix.SYS_MMAP, at, page, unix.PROT_READ|unix.PROT_EXEC, fixed, none)
 	q.call(unix.SYS_MMAP, at+page, padSize, unix.PROT_READ|unix.PROT_WRITE, fixed, none)
@@ -138,15 +138,19 @@ func (l *loaded) blank(q puppet, p *process) puppet {
 	return q
 }
 
-// makeFamily forks every process, puts it in its group, and ends those that had ended.
+// makeFamily forks every process once its parent has its memory, puts it in its group, and ends those that had ended.
 func (l *loaded) makeFamily() {
 	first := l.Processes[0]
+	l.giveMemory(first)
 	puppets := map[int]puppet{first.ID: first.puppet}
 	for _, p := range l.Processes[1:] {
 		if parent, has := puppets[p.Parent]; has {
 			p.puppet = parent.clone(uint64(unix.SIGCHLD), p.ID)
 		} else {
 			p.puppet = first.puppet.clone(uint64(unix.SIGCHLD)|unix.CLONE_PARENT, p.ID)
+		}
+		if !p.Ended {
+			l.giveMemory(p)
 		}
 		if puppets[p.ID] = p.puppet; p.Session == p.ID {
 			p.puppet.call(unix.SYS_SETSID)
@@ -201,13 +205,17 @@ func (l *loaded) limit(p *process, resource int) unix.Rlimit {
 	return unix.Rlimit{Cur: min(had.Cur, here.Max), Max: min(had.Max, here.Max)}
 }
 
+func (l *loaded) giveMemory(p *process) {
+	if q := p.puppet; !p.Forked {
+		q.setLimit(unix.RLIMIT_STACK, l.limit(p, unix.RLIMIT_STACK)) // by which an exec decides where new areas go
+		q.call(unix.SYS_EXECVE, q.text(p.Program))
+		p.puppet = l.blank(q)
+	}
+	l.fillMemory(p.puppet, p)
+}
+
 func (l *loaded) rebuild(p *process) {
 	q := p.puppet
-	q.setLimit(unix.RLIMIT_STACK, l.limit(p, unix.RLIMIT_STACK)) // by which an exec decides where new areas go
-	q.call(unix.SYS_EXECVE, q.text(p.Program))
-	q = l.blank(q, p)
-	p.puppet = q
-	l.fillMemory(q, p)
 	l.takeFiles(q, p.Descriptors)
 	q.call(unix.SYS_CHDIR, q.text(p.Folder))
 	q.call(unix.SYS_UMASK, p.Umask)

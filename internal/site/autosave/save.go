@@ -46,6 +46,7 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File,
 		s.survey(p)
 	}
 	s.pairSockets()
+	s.checkNamedPipes()
 	for _, kind := range []string{"shm", "sem", "msg"} {
 		if list, _ := os.ReadFile("/proc/sysvipc/" + kind); strings.Count(string(list), "\n") > 1 { // a kernel may lack them
 			decline("the program has System V objects")
@@ -114,8 +115,8 @@ func (s *saving) listProcesses() {
 	}
 	for i := 0; i < len(s.Processes); i++ {
 		p, session := s.Processes[i], supervisor
-		if parent := byID[p.Parent]; parent != nil {
-			session = parent.Session
+		if p.parent = byID[p.Parent]; p.parent != nil {
+			session = p.parent.Session
 		}
 		if leader := byID[p.Group]; leader == nil || leader.Group != p.Group || p.Session != session && p.Session != p.ID {
 			decline("a process has outlived the leader of its group or its session")
@@ -140,6 +141,9 @@ func (s *saving) seize(p *process) {
 	for _, id := range slices.Insert(slices.DeleteFunc(numbered(proc(p.ID, "task")), func(id int) bool { return id == p.ID }), 0, p.ID) {
 		t := &thread{ID: id, Registers: registersOf(id), Mask: maskOf(id), Notes: must(s.frozen.Notes(id))}
 		t.readRegisters()
+		if slices.ContainsFunc(append(waitingSignals(id, 0), waitingSignals(id, unix.PTRACE_PEEKSIGINFO_SHARED)...), func(s signal) bool { return s[0] == int32(unix.SIGSTOP) }) {
+			decline("a process is about to stop")
+		}
 		p.Threads = append(p.Threads, t)
 		setMask(id, none)
 		t.Started = s.startOf(id, statFields(read(proc(id, "stat"))))
@@ -161,6 +165,9 @@ func (t *thread) readRegisters() {
 	const restartByKernel, inUseAt, tiles = -516, 512, 1 << 18
 	if r := t.Registers; r.Cs != wideCode || int64(r.Orig_rax) >= 0 && int64(r.Rax) == restartByKernel || r.Rax == unix.SYS_RESTART_SYSCALL && isAtCall(t.ID, r.Rip) {
 		decline("a thread is in a wait that only this machine's kernel could go on with")
+	}
+	if t.Registers.Orig_rax == unix.SYS_CONNECT { // which another may be making for it
+		decline("a thread is making a connection")
 	}
 	t.Extended = make([]byte, 1<<15)
 	all := unix.Iovec{Base: &t.Extended[0], Len: uint64(len(t.Extended))}

@@ -33,6 +33,7 @@ const labelName = "label"
 type label struct {
 	Run     []byte        `json:"run"`               // a digest of all that it was given
 	End     int           `json:"end"`               // of its steps
+	Tries   uint32        `json:"tries,omitempty"`   // that the job had used
 	Address string        `json:"address,omitempty"` // of its streamed inputs
 	Printed [2]int64      `json:"printed"`
 	Ran     time.Duration `json:"ran_ns"`
@@ -97,7 +98,7 @@ func (a *Attempt) digestOfRun(args []string) []byte {
 
 // runImaged runs the steps up to end, from the last image if there is one and it can be resumed.
 func (a *Attempt) runImaged(ctx context.Context, args []string, end int) error {
-	l := label{Run: a.digestOfRun(args), End: end, Address: a.inputs.Address(), Printed: [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, Ran: a.progress.Ran}
+	l := label{Run: a.digestOfRun(args), End: end, Tries: a.b.GetTries(), Address: a.inputs.Address(), Printed: [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, Ran: a.progress.Ran}
 	cause := a.whyNoImages()
 	if saved := a.savedLabel(); len(a.progress.State) > 0 {
 		switch l.Printed, l.Ran = saved.Printed, saved.Ran; {
@@ -105,13 +106,14 @@ func (a *Attempt) runImaged(ctx context.Context, args []string, end int) error {
 			return local.Stamp{Path: labelName}.Damaged()
 		case cause != nil:
 			a.dropImage(l, cause.Error())
+		case l.Tries >= lastTry && saved.Tries < l.Tries: // the image may hold what has made it fail
+			a.dropImage(l, "the job has failed, and its last try begins afresh")
 		case !slices.Equal(saved.Run, l.Run):
 			a.dropImage(l, "the program would get other arguments, variables or inputs here")
 		}
 	}
 	const mostBusy = 5
 	for busy := 0; cause == nil; {
-		resumed := len(a.progress.State) > 0
 		ending, err := a.runKept(ctx, args, l)
 		switch {
 		case err != nil:
@@ -122,8 +124,6 @@ func (a *Attempt) runImaged(ctx context.Context, args []string, end int) error {
 			if a.dropImage(l, ending.Refused); ending.Exposed {
 				cause = errors.New(ending.Refused) // as it would be again
 			}
-		case resumed && ending.Signal != 0: // its crash might have come of being moved
-			a.dropImage(l, "the program "+ending.how()+" after it had been resumed")
 		default:
 			return ending.failure()
 		}

@@ -91,9 +91,10 @@ func (m *mover) beginsAgain(cause string) {
 }
 
 func TestAResumedProgramHasAllThatItHad(t *testing.T) {
-	for _, program := range []string{"files", "family", "pools", "waits", "handler", "library"} {
+	for _, program := range []string{"files", "family", "pools", "forks", "waits", "handler", "library"} {
 		t.Run(program, func(t *testing.T) {
 			m := newMover(t, program)
+			m.b.Needs.Resources.MemoryBytes = 200 << 20
 			m.leave()
 			if _, kept := m.resumes().files["sent"]; kept {
 				t.Error("a sent file has become an output")
@@ -131,6 +132,7 @@ func TestAProgramBeginsAgainIfItsImageCannotBeResumedExactly(t *testing.T) {
 	for cause, change := range map[string]func(*mover){
 		"library is missing or differs": func(m *mover) { must(m.t, os.WriteFile(m.shown+"/library", []byte("version 2"), 0o644)) },
 		"other arguments":               func(m *mover) { m.b.Program.Env = map[string]string{"SEED": "2"} },
+		"last try":                      func(m *mover) { m.b.Tries = lastTry },
 		"not traced":                    func(m *mover) { m.b.Program.Env = map[string]string{"TESS_TRACE": "0"} },
 	} {
 		t.Run(cause, func(t *testing.T) {

@@ -231,6 +231,9 @@ func (s *Server) serve(w http.ResponseWriter, req *http.Request) {
 	if req.Method == http.MethodGet {
 		resp.asked.ranges = req.Header.Get("Range")
 	}
+	if c.listed != nil {
+		w.Header()["Date"] = nil // which would show a program how long it has been away
+	}
 	switch {
 	case session != nil && req.Method != http.MethodGet && req.Method != http.MethodHead:
 		w.Header().Set("Allow", "GET, HEAD")

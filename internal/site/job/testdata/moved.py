@@ -57,7 +57,7 @@ def clocks():
     yield
     for was, read in zip(used, cpu):
         assert read() >= was > 0, (was, read())
-    assert fixed() == constants
+    assert fixed() == constants and os.stat("/").st_mtime <= time.time()
     passed = {name: read() - before[name] for name, read in readers.items()}
     assert min(passed.values()) >= 0, passed
     began = time.monotonic()
@@ -102,6 +102,7 @@ def files():
     os.link("a/out", "other")
     os.chmod("a/out", 0o444)
     os.remove("gone")
+    os.link("sent", "a/sent")
     open("/tmp/note", "w").close()
     with open(os.environ["HOME"] + "/sparse", "wb") as f:
         f.seek(1 << 30)
@@ -160,6 +161,26 @@ def family():
     os.eventfd_write(event, 1)
     assert near.recv(13, socket.MSG_WAITALL) == b"unread orphan" and open(r, "rb").read(len(data)) == data
     assert [os.waitpid(pid, 0)[1] for pid in (zombie, killed, writer, waiter)] == [7 << 8, signal.SIGTERM, 0, 0] and shared[:4] == b"seen"
+
+
+def forks():
+    """Four processes that share 64 MiB have 200 MiB to do it in."""
+    big, (r, w), children = mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE), os.pipe(), []
+    for _ in range(64):
+        big.write(b"x" * (1 << 20))
+    for i in range(3):
+        if (pid := os.fork()) == 0:
+            big[4096 * i] = 1
+            big.madvise(mmap.MADV_DONTNEED, 1 << 20, 4096)
+            os.write(w, b"x")
+            while not os.path.exists(shown + "/gate"):
+                time.sleep(0.01)
+            os._exit(not (big.find(b"\1", 0) == 4096 * i and big[1 << 20] == 0 and big[2 << 20] == big[-1] == ord("x")))
+        children.append(pid)
+        os.read(r, 1)
+    big[2 << 20] = 2
+    yield
+    assert [os.waitpid(pid, 0)[1] for pid in children] == [0] * 3 and big.find(b"\1", 0) < 0
 
 
 def pools():
