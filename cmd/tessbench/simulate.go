@@ -137,7 +137,6 @@ func newSimulateCommand() *cobra.Command {
 
 func addWhatIfFlags(cmd *cobra.Command, p *virtual.Product) {
 	cmd.Flags().Int64Var(&p.BlockBytes, "block-bytes", 0, "what if columns were fetched and served in blocks of this size")
-	cmd.Flags().BoolVar(&p.AutoSave, "auto-save", false, "what if the memory of programs that allow it were saved every half hour")
 }
 
 func addWeightsFlag(cmd *cobra.Command, changed *map[string]string) {

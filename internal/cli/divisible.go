@@ -42,6 +42,10 @@ func waysToDivide(cmd *cobra.Command, spec *api.TaskSpec, warning string) (ways 
 		words := slices.Concat([]string{"tess", "submit"}, typedFlags(cmd.Flags()), options, joinOptions(program), []string{"--"}, command)
 		ways = append(ways, way{condition, cmdline.OneLine(words)})
 	}
+	if !spec.GetNeeds().WantsGPUs() {
+		words := slices.Concat([]string{"tess", "submit"}, typedFlags(cmd.Flags()), []string{"--auto-save", "--"}, program.GetCommand())
+		defer func() { ways = append(ways, way{"or, to have the program saved as it is", cmdline.OneLine(words)}) }()
+	}
 	command := slices.Clone(program.GetCommand())
 	at := slices.IndexFunc(command, func(word string) bool { return strings.Contains(word, "{input}") || strings.Contains(word, "{inputs}") })
 	if at < 0 {

@@ -77,6 +77,8 @@ type Job struct {
 	// Untraced says that some of its work was done without tracing, so a brief fault or a stray signal may have gone unseen.
 	Untraced bool     `json:"untraced,omitempty"`
 	Reused   []Reused `json:"reused,omitempty"`
+	// AutoSave is there if its program was saved as it ran, or could not be.
+	AutoSave *api.Saving `json:"auto_save,omitempty"`
 }
 
 // File describes one of a job's files.
@@ -111,6 +113,9 @@ func Describe(job *api.Job, lineage *api.Lineage, files []File, cut []string) Jo
 	attempt := Attempt(job)
 	entry.MadeBy, entry.Reused = attempt.GetId().GetTask(), ReusedBy(job)
 	entry.Untraced = attempt.GetUsage().GetUntraced()
+	if saving := api.SavingOf(job.GetAttempts()); saving.Images {
+		entry.AutoSave = &saving
+	}
 	for _, code := range lineage.GetCode() {
 		if code.GetTask() == entry.MadeBy {
 			entry.Sent = code.GetSent()

@@ -34,7 +34,11 @@ func (w *world) source(id int32) *origin {
 }
 
 // A site's link carries what its pilots read and upload.
-type site struct{ in, out *pipe }
+type site struct {
+	in, out *pipe
+	notices []notice
+	leaving int // last saves on their way out
+}
 
 // parts returns the 64ths that a read of the range brings in, given that caches fetch whole blocks.
 func (f *file) parts(offset, length int64) uint64 {
@@ -116,7 +120,7 @@ func (w *world) loadData() {
 	}
 	w.sites, w.stores = map[string]*site{}, map[string]*store{}
 	for _, s := range w.Sites {
-		w.sites[s.Name] = &site{w.newPipe(s.LinkBytesPerS), w.newPipe(s.LinkBytesPerS)}
+		w.sites[s.Name] = &site{in: w.newPipe(s.LinkBytesPerS), out: w.newPipe(s.LinkBytesPerS)}
 	}
 	addStore := func(to *[]*store, name, site string) {
 		w.stores[name] = w.newStore(name, site)

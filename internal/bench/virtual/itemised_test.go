@@ -77,8 +77,8 @@ func TestTheModelChargesForWhatRealProcessesPay(t *testing.T) {
 		}, finishS: 50 + 40},
 		"small saves":                    {change: saves(100), finishS: 60 + 50},
 		"saves of 40 s, loaded in 20 s":  {change: saves(1e6), finishS: 60 + 20 + 99},
-		"a program that cannot be saved": {change: imaged, finishS: 60 + 100},
-		"and one that can":               {change: imaged, Options: Options{Product: Product{AutoSave: true}}, finishS: 60 + 51},
+		"a program that cannot be saved": {change: killed(func(*scenario.Job) {}), finishS: 60 + 100},
+		"and one that can":               {change: imaged, finishS: 60 + 51},
 		"eight deliveries for each store": {change: func(s *night) {
 			s.DeliveryBytesPerS, s.RegionalStores = 1e6, []scenario.Store{{Name: "a", Site: "s"}, {Name: "b", Site: "t"}}
 			eachJob(s, func(j *scenario.Job) { j.OutputBytes, j.Deliver = 1e7, true })
@@ -163,7 +163,7 @@ func TestNoRealNightBeatsItsBoundWhateverIsBuilt(t *testing.T) {
 			}
 			play(t, s, Options{})
 			eachJob(s, func(j *scenario.Job) { j.EstimateS = j.ComputeS })
-			play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1, AutoSave: true}, oracle: foresee()})
+			play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1}, oracle: foresee()})
 		})
 	}
 }

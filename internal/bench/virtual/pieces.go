@@ -60,8 +60,9 @@ func (w *world) observe(a *attempt) {
 		} else {
 			usage.Read = int64(w.dataBytes(a.job.job) * (reached - a.from) / max(a.job.ComputeS, 1e-9))
 		}
+		usage.Unsaved = (reached - max(a.from, a.stored)) / a.pace
 		w.sched.Observe(a.id, usage)
-		if a.movable = a.job.Checkpoints && !a.job.Divisible() && usage.Computed > w.saveEveryS(a.job.job); a.movable {
+		if a.movable = a.job.Checkpoints && !a.job.Divisible() && w.hasSaved(a, usage.Computed); a.movable {
 			w.sched.SetMovable(a.id, a.waited(w.now))
 		}
 		if reached > a.from {

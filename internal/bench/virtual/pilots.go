@@ -107,6 +107,9 @@ func (w *world) interrupt(a *attempt, cause api.Cause) {
 	default:
 		kept = w.lastCheckpoint(a, a.done)
 	}
+	if j.imaged {
+		w.noteLoss(a, cause, kept)
+	}
 	if kept > a.from {
 		j.savedLag += a.lag * (kept - a.from) / (a.done - a.from)
 		j.saved, j.savedIn = min(kept, a.goal*(1-1e-9)), a.pilot.region.name

@@ -21,8 +21,6 @@ import (
 type Product struct {
 	// BlockBytes is the unit in which columns are fetched and served, in place of content.BlockSize.
 	BlockBytes int64
-	// AutoSave saves the memory of the jobs that allow it and have no GPU, every half hour and on notice. See journal/real-night.md.
-	AutoSave bool
 }
 
 func (p Product) blocks() blocks { return blocks(max(1, cmp.Or(p.BlockBytes, content.BlockSize))) }
@@ -47,7 +45,7 @@ func needs(j *scenario.Job) schedule.Needs {
 func (p *pilot) machine() schedule.Machine {
 	return schedule.Machine{
 		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20, GPUs: p.GPUs},
-		Reclaimable: p.reclaimable, Site: p.Site, Keeps: int64(p.shelf.room),
+		Reclaimable: p.reclaimable, Site: p.Site, Class: p.class(), Keeps: int64(p.shelf.room),
 	}
 }
 
@@ -103,6 +101,12 @@ func skipsQueue(bytes, underWay int64) bool { return bytes <= 64<<10 || bytes < 
 // judge has the leader's retry policy take an attempt that has ended unfinished, and reports whether its job may run again.
 func (w *world) judge(a *attempt, cause api.Cause) bool {
 	usage := &api.Usage{WallS: a.computedS(a.done) + a.stalledS, StalledS: a.stalledS, SavedS: a.job.saved}
+	if a.job.imaged {
+		usage.Saves, usage.SavedS = 1, a.job.saved+a.job.savedLag
+		if a.job.saved > 0 {
+			usage.SaveNeeds = api.ClassTag + a.job.savedOn
+		}
+	}
 	at := &api.Attempt{Site: a.pilot.Site, Host: a.pilot.Name, Pilot: a.pilot.Name}
 	return a.job.past.End(at, &api.Report{Outcome: retry.Outcome(cause), Cause: cause, Usage: usage}).Fails == ""
 }

@@ -83,7 +83,7 @@ func (a *attempt) forgoesSaves() bool {
 	if u := a.job; u.Divisible() {
 		return a.racer && a.steps.at(a.from)+1 < int(u.end)
 	}
-	return a.racer && a.job.Checkpoints
+	return a.racer && a.job.Checkpoints && !a.job.imaged
 }
 
 // ends takes the end of a, and reports whether that decides what becomes of its unit: it has finished first, or no other can go on without it.

@@ -65,6 +65,7 @@ type Night struct {
 	// Of the slot time that was stalled, that which waited for a region's link, and for its caches or the site's link.
 	LinkWaitS float64 `json:"link_wait_slot_s"`
 	ReadWaitS float64 `json:"read_wait_slot_s"`
+	Images    Images  `json:"images,omitzero"`
 	Meter
 }
 
@@ -103,6 +104,7 @@ type tally struct {
 	bindings, trims       int
 	races                 Races
 	cuts                  Cut
+	images                Images
 	partBytes             float64
 	committed             int
 	work, pinnedEvicted   float64
@@ -246,7 +248,7 @@ func (w *world) result() *Result {
 func (w *world) night(r *Result) *Night {
 	n := &Night{
 		FinishH: w.Hours(r.FinishS), BoundH: w.Hours(w.Bounds.FinishS), DeliverS: max(r.FinishS, w.delivered-w.ScoredFromS), Finish99S: w.nearly,
-		LinkWaitS: w.seconds[stalled], ReadWaitS: w.seconds[reading], Meter: w.meter,
+		LinkWaitS: w.seconds[stalled], ReadWaitS: w.seconds[reading], Meter: w.meter, Images: w.sumImages(),
 	}
 	if w.undelivered > 0 {
 		n.DeliverS = w.LimitS - w.ScoredFromS

@@ -5,11 +5,7 @@ import "math"
 // This file is the part of product.go that moves what is neither an input nor a job's output: saves, steps' outputs and software.
 // In an itemised scenario they take their share of each link. In an older one saves are free, and steps' outputs go ahead of all else.
 
-const (
-	saveCopies = 2 // that a pilot sends
-	// autoSaveEvery is in save intervals, so it stands for half an hour.
-	autoSaveEvery = 6
-)
+const saveCopies = 2 // that a pilot sends
 
 // A load is something that an attempt needs on its machine before its program starts.
 type load struct {
@@ -18,11 +14,16 @@ type load struct {
 	from    *region // and out of this one, unless it comes from the centre
 }
 
-func (w *world) saveEveryS(j *job) float64 {
-	if j.imaged {
-		return autoSaveEvery * w.CheckpointIntervalS
+func (w *world) saveEveryS(a *attempt) float64 {
+	if a.job.imaged {
+		return w.imageEveryS(a)
 	}
 	return w.CheckpointIntervalS
+}
+
+// hasSaved reports whether a, which has computed for so long, has stored a checkpoint of its own.
+func (w *world) hasSaved(a *attempt, computedS float64) bool {
+	return a.stored > 0 || !a.job.imaged && computedS > w.CheckpointIntervalS
 }
 
 // saveBytes is the size of a job's checkpoint or image, or of what has changed in that since the last.
@@ -36,14 +37,22 @@ func (w *world) saveBytes(j *job, changes bool) float64 {
 	return float64(j.AutoSave.PackedBytes)
 }
 
+func (w *world) nextSaveBytes(a *attempt) float64 { return w.saveBytes(a.job.job, a.stored+a.from > 0) }
+
 // keepSaving has a send a checkpoint at each interval, unless the last is still on its way.
 func (w *world) keepSaving(a *attempt) {
-	w.after(w.saveEveryS(a.job.job), func() {
+	w.after(w.saveEveryS(a), func() {
 		if a.state == over || a.racer {
 			return
 		}
-		if reached := a.reached(w.now); a.saving == nil && reached > a.stored {
-			a.saving = w.sendSave(a, w.saveBytes(a.job.job, a.stored > 0), func() { a.saving, a.stored = nil, reached })
+		if reached := a.reached(w.now); a.saving == nil && reached > max(a.stored, a.from) {
+			bytes, began := w.nextSaveBytes(a), w.now
+			a.saving = w.sendSave(a, bytes, func() {
+				a.saving, a.stored, a.lastSaveBytes, a.lastSaveS = nil, reached, bytes, w.now-began
+				if a.job.imaged {
+					w.images.Stored, a.job.savedOn = w.images.Stored+1, a.pilot.class()
+				}
+			})
 		}
 		w.keepSaving(a)
 	})
@@ -59,19 +68,20 @@ func (w *world) lastCheckpoint(a *attempt, done float64) float64 {
 	if w.Itemised() {
 		return max(a.from, a.stored)
 	}
-	interval := w.saveEveryS(a.job.job) * a.pace
+	interval := w.saveEveryS(a) * a.pace
 	return a.from + math.Floor((done-a.from)/interval)*interval
 }
 
-// saveOnLeaving sends a last checkpoint, and reports whether it is stored in time. On a machine that is
-// being reclaimed, that is if the site's link can carry it within the notice, beside what is already leaving.
+// saveOnLeaving sends a last checkpoint, and reports whether it is stored in time.
 func (w *world) saveOnLeaving(a *attempt, reclaimed bool) bool {
 	if !w.Itemised() {
 		return true
 	}
-	bytes, link := w.saveBytes(a.job.job, a.stored > 0), a.pilot.site.out
-	w.sendSave(a, bytes, func() {})
-	return !reclaimed || link == nil || bytes*float64(link.live) <= link.rate*w.NoticeS
+	bytes, s := w.nextSaveBytes(a), a.pilot.site
+	inTime := !reclaimed || w.storedInTime(a, bytes)
+	s.leaving++
+	w.sendSave(a, bytes, func() { s.leaving-- })
+	return inTime
 }
 
 // saveSteps sends the outputs of the steps that a has finished. It went on computing meanwhile, so nothing waits for them.
@@ -84,7 +94,7 @@ func (w *world) saveSteps(a *attempt) {
 // listLoads adds a's checkpoint, and its user's software unless its machine has that. A region fetches the software once.
 func (w *world) listLoads(a *attempt) {
 	j, p, here := a.job, a.pilot, a.pilot.region
-	if w.Itemised() && j.saved > 0 && !j.Divisible() {
+	if w.Itemised() && j.saved+a.refusedBytes > 0 && !j.Divisible() {
 		there := w.byName[j.savedIn]
 		a.loads = append(a.loads, load{w.saveBytes(j.job, false), there != here, there})
 		w.meter.Saves += w.saveBytes(j.job, false)

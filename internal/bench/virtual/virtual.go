@@ -126,6 +126,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 		late.TimeS = w.lease / 4
 		moves = append(moves, late)
 	}
+	w.listNotices(moves)
 	for _, m := range moves {
 		w.at(m.TimeS, func() { w.move(w.clouds.steer(m)) })
 	}

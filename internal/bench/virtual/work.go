@@ -31,7 +31,9 @@ type job struct {
 	data      float64 // see dataBytes
 	row       steps   // see stepsOf
 	stockedIn string
-	imaged    bool // its checkpoints are images of its memory
+	imaged    bool     // its checkpoints are images of its memory
+	savedOn   string   // the class of machine that made the last
+	lastLoss  *float64 // see Losses
 	crashed   [scenario.MostCrashes]bool
 }
 
@@ -99,7 +101,8 @@ type attempt struct {
 	copies          []*kept  // that its program has
 	loads           []load   // that it has yet to begin
 	loading, saving *flow
-	stored          float64 // the compute behind the newest checkpoint that it has stored, if the scenario is itemised
+	imaging
+	stored float64 // the compute behind the newest checkpoint that it has stored, if the scenario is itemised
 }
 
 type state int
@@ -124,9 +127,12 @@ func (w *world) loadWork() {
 			src := &w.Jobs[at]
 			j := &w.jobs[at]
 			*j = job{Job: src, inputs: make([]int32, 0, len(src.Inputs))}
-			if j.imaged = w.AutoSave && src.AutoSave != nil && src.GPUs == 0; j.imaged {
-				src = new(*src)
-				src.Checkpoints, j.Job = true, src
+			if j.imaged = canBeImaged(src); j.imaged {
+				j.Job = new(*src)
+				j.Checkpoints = true
+			}
+			if src.AutoSave != nil {
+				spec.Saving.Images, spec.Saving.Every = true, api.MostImageLeases*60*w.second()
 			}
 			for _, name := range src.Inputs {
 				j.inputs = append(j.inputs, w.archive.Index(name))
@@ -181,7 +187,7 @@ func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 // spec is all that the scheduler is told of a unit.
 func (w *world) spec(u *unit) schedule.Job {
 	spec := schedule.Job{
-		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved + u.savedLag,
+		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves() && !u.imaged, Resume: u.savedIn, Done: u.saved + u.savedLag,
 		End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1, Region: u.awayIn,
 	}
 	if spec.Untried = u.launches == 0 && u.saved == 0 && u.whole(); spec.Untried {
@@ -273,6 +279,9 @@ func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 // prepare readies an attempt of an extended scenario, and returns how long that takes. A merge whose parts are lost does not go on.
 func (w *world) prepare(a *attempt) (wait float64, goesOn bool) {
 	j, lost := a.job, false
+	if j.imaged {
+		w.resumeImage(a)
+	}
 	if j.Divisible() {
 		wait, lost = w.recover(a)
 	}

@@ -106,7 +106,7 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 	b.batch.Sign(&binding.OutputCapability, auth.Store, output)
 	// Any output may have to be parked on the caches.
 	b.batch.Sign(&binding.CheckpointCapability, auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id, Stock: stock})
-	if job.Saves || binding.GetProgram().GetAutoSave() || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
+	if job.MayResume {
 		earlier, err := b.resumable(piece)
 		if err != nil {
 			return nil, err
@@ -277,7 +277,8 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 		if told {
 			savedMs = max(savedMs, a.GetEndedMs())
 			saved++
-			if saved == maxResumes {
+			// An image that has been refused may be further on than all the saves since, and would be refused again.
+			if saved == maxResumes || a.GetUsage().GetRefused() != "" && r.GetSerial() > 0 {
 				break
 			}
 		}

@@ -47,3 +47,13 @@ func TestAnAttemptThatWasLostInAnotherRegionMayHaveRunOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImageThatWasRefusedHidesNoLaterSave(t *testing.T) {
+	run := func(attempt uint32, u *api.Usage) *queue.Run {
+		return &queue.Run{Attempt: &api.Attempt{Id: &api.AttemptID{Attempt: attempt}, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: u}}
+	}
+	earlier := []*queue.Run{run(1, &api.Usage{Saves: 9, SaveSerial: 9, SavedS: 900}), run(2, &api.Usage{Saves: 2, SaveSerial: 2, SavedS: 60, Refused: "a library differs"})}
+	if resumes := NewBuilder(nil, nil, &api.Directory{}).resumes(&api.AttemptID{Attempt: 3}, earlier, false); len(resumes) != 1 {
+		t.Errorf("the further save would be taken: %v", resumes)
+	}
+}

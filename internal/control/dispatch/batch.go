@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -176,10 +177,14 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 }
 
 func usage(u *api.Usage) schedule.Usage {
-	return schedule.Usage{
+	used := schedule.Usage{
 		Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Next: u.GetNextStep(),
 		Fetched: u.GetReadBytes() - u.GetKeptBytes(), Waited: u.GetStalledS(),
 	}
+	if used.Unsaved = used.Computed - max(u.GetSavedS()-u.GetResumedS(), 0); u.GetDeclined() != "" || u.GetUnsaved() != "" {
+		used.Unsaved = math.Inf(1)
+	}
+	return used
 }
 
 // abort ends an attempt on the leader's own word.

@@ -96,7 +96,9 @@ func (g *generation) job(id schedule.JobID) *queue.Job {
 func (g *generation) taskSpec(t *queue.Task) schedule.Task {
 	spec := schedule.Task{ID: t.ID, User: t.User, Group: t.Group, Jobs: t.Jobs, Streams: t.Stream, Submitted: t.Submitted.Sub(g.began).Seconds()}
 	spec.Priority, spec.Saving = t.Priority, schedule.Saving{ByStep: !t.Checkpoints, Every: t.SaveEveryS}
-	spec.Preview = t.Preview
+	if spec.Preview = t.Preview; t.AutoSave {
+		spec.Saving.Images, spec.Saving.Every = true, cmp.Or(t.SaveEveryS, api.MostImageLeases*g.lease())
+	}
 	if t.StreamsFiles {
 		spec.StreamsOn = api.FuseTag
 	}

@@ -15,6 +15,7 @@ type answer struct {
 	bind     []schedule.AttemptID
 	keep     []schedule.AttemptID // those whose streamed blocks the pilot should keep
 	giveWay  map[schedule.AttemptID]float64
+	life     float64                               // of its pilot's machine, as in api.Binding
 	staged   map[schedule.AttemptID]*api.Selection // for those that are asked for a lesson
 	session  *api.Claims                           // of its pilot
 }

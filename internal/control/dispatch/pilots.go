@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"unique"
 
 	"example.org/tess/api"
@@ -165,6 +166,7 @@ func (r *reconciler) reconcile(p *pilot) {
 		default:
 			reply.bind = append(reply.bind, a.id)
 			reply.askToGiveWay(a, r.sched)
+			reply.life = r.sched.Life(a.id)
 			if r.sched.KeepsBlocks(a.id) {
 				reply.keep = append(reply.keep, a.id)
 			}
@@ -375,9 +377,13 @@ func (r *reconciler) enrol(p *pilot) {
 }
 
 func machine(m *api.Machine, region string) schedule.Machine {
+	tags, class := m.GetTags(), ""
+	if i := slices.IndexFunc(tags, func(tag string) bool { return strings.HasPrefix(tag, api.ClassTag) }); i >= 0 { // as a tag it would multiply the shapes
+		tags, class = slices.Concat(tags[:i], tags[i+1:]), strings.TrimPrefix(tags[i], api.ClassTag)
+	}
 	return schedule.Machine{
-		Region: region, Resources: m.GetTotal().Vector(),
-		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), Keeps: min(m.GetKeepBytes(), m.GetTotal().GetDiskBytes()),
+		Region: region, Resources: m.GetTotal().Vector(), Class: class,
+		Tags: tags, Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), Keeps: min(m.GetKeepBytes(), m.GetTotal().GetDiskBytes()),
 	}
 }
 

@@ -238,6 +238,9 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 					return err
 				}
 				b.StagedColumns, b.GiveWay, b.KeepBlocks = a.staged[id], a.giveWay[id], slices.Contains(a.keep, id)
+				if b.GetProgram().GetAutoSave() {
+					b.MachineLifeS = a.life
+				}
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
 				bytes += proto.Size(b)
 			}

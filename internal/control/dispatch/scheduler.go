@@ -11,6 +11,7 @@ import (
 type fleetScheduler interface {
 	Barren(id schedule.AttemptID)
 	GiveWay(id schedule.AttemptID) float64
+	Life(id schedule.AttemptID) float64
 	KeepsBlocks(id schedule.AttemptID) bool
 	pilotEvents
 	attemptEvents

@@ -63,7 +63,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		u.Share = share(p)
 	}
 	for _, run := range p.Earlier {
-		if a := run.GetAttempt(); j.Saves && (run.Live() && !run.Racer() || a.GetUsage().GetSaves() > 0) {
+		if a := run.GetAttempt(); j.Saves && run.Live() && !run.Racer() || (j.Saves || a.GetUsage().GetSaveNeeds() != "") && a.GetUsage().GetSaves() > 0 {
 			u.Resume = a.GetRegion()
 		}
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"sync"
 
 	"example.org/tess/api"
@@ -52,11 +53,11 @@ func (s *Service) Unsaved(tasks []uint64) (attempts, job uint32) {
 // A job whose save is too large for any server has become one that cannot save. If such a job is kept to steady machines,
 // it leaves at once, while that costs only what it has done since its last save. If it comes back, it stays.
 func (r *reconciler) hearUnsaved(a *attempt, was *api.Usage) {
-	why := a.usage.GetUnsaved()
+	why := cmp.Or(a.usage.GetUnsaved(), a.usage.GetDeclined())
 	if why == "" {
 		a.keptUntil = a.usage.GetWallS()
 	}
-	if why == was.GetUnsaved() {
+	if why == cmp.Or(was.GetUnsaved(), was.GetDeclined()) {
 		return
 	}
 	r.unsaved.set(a, why != "")

@@ -71,12 +71,27 @@ func (r *reconciler) whyRunning(a *attempt) string {
 		return "it has ended on " + where + ", which is storing its output"
 	case a.usage.GetUnsaved() != "":
 		return fmt.Sprintf("it computes on %s, but its saves are not being kept, so a reclaim would cost all since the last: %s", where, a.usage.GetUnsaved())
+	case a.usage.GetDeclined() != "":
+		return fmt.Sprintf("it computes on %s, but its program cannot be saved just now, so a reclaim would cost all since the last save: %s", where, a.usage.GetDeclined())
 	case a.loadsSave:
 		return fmt.Sprintf("on %s it is waiting for its last save; `tess grid` shows any caches that are down", where)
 	case a.stalled:
 		return fmt.Sprintf("on %s it is waiting for its inputs to reach region %s", where, p.region)
 	}
-	return fmt.Sprintf("it has been computing on %s for %s", where, human(r.now-a.bound))
+	return fmt.Sprintf("it has been computing on %s for %s", where, human(r.now-a.bound)) + savesOf(a.usage)
+}
+
+// savesOf continues a sentence about an attempt that runs.
+func savesOf(u *api.Usage) (text string) {
+	if u.GetRefused() != "" {
+		text = "; it started the program again, since it could not go on from its image: " + u.GetRefused()
+	} else if u.GetResumedS() > 0 {
+		text = "; it went on from a save of " + human(u.GetResumedS()) + " of work"
+	}
+	if u.GetSaveSerial() > 0 {
+		text += "; its last save has " + human(u.GetSavedS()) + " of work"
+	}
+	return text
 }
 
 func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
@@ -124,7 +139,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		{w.Lack[resource.GPUs], fmt.Sprintf("have too few GPUs (it needs %d)", n.GPUs), "ask for fewer --gpus, or have a site lend some with `tess pilot --gpus`"},
 		{w.LackTime, "have too little time left (it needs " + human(w.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
 		{w.OtherUser, "serve another user", "they leave when that user has no more work"},
-		{w.Reclaimable, "may be reclaimed, and it cannot save its progress often enough", "use --checkpoint, --slices or {input}, or name such a site with --site"},
+		{w.Reclaimable, "may be reclaimed, and it cannot save its progress often enough", "use --auto-save, --checkpoint, --slices or {input}, or name such a site with --site"},
 	} {
 		if lack.pilots > 0 && w.Fit == 0 {
 			say("%d of %d pilots %s: %s", lack.pilots, w.Pilots, lack.what, lack.help)
@@ -145,6 +160,8 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("you are running %d jobs, which is the most that one user may", r.settings.GetMaxRunningPerUser())
 	case w.Draining:
 		say("a pilot is letting its other jobs finish to make room for it")
+	case w.ImageWait > 0:
+		say("it waits up to %s more for a machine with the processor and kernel that its image needs, and will then start again on any", human(w.ImageWait))
 	case w.FitFree > 0 && w.Avoided == w.FitFree:
 		say("%d pilots fit it, but it has failed on or beside the %d that have room, so it keeps its tries for another, and those are busy or away", w.Fit, w.FitFree)
 	case w.Backlogged > 0:

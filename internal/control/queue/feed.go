@@ -24,6 +24,7 @@ type Task struct {
 	// Checkpoints is set if its program saves its own state, and SaveEveryS if its user has said how often.
 	Checkpoints bool
 	SaveEveryS  float64
+	AutoSave    bool
 	Submitted   time.Time
 	Priority    int
 }

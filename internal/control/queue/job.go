@@ -44,6 +44,7 @@ type Job struct {
 	With        []*Common
 	Steps       api.Steps
 	Saves       bool // an interruption does not cost it everything
+	MayResume   bool // an attempt may go on from an earlier one's save
 	Since       time.Time
 	Earlier     []*Run // its attempts, oldest first
 	Plan        *Plan
@@ -158,6 +159,7 @@ func NewJob(info *Info, plan *Plan, h *History) *Job {
 	}
 	j.Needs, j.Steps = h.raised(j.asked), api.StepsOf(program, plan.GetArgs(), j.Sizes)
 	j.Saves = program.GetCheckpoint() != "" || j.Steps.Count() > 1
+	j.MayResume = j.Saves || program.GetAutoSave() || len(program.GetMerge()) > 0 // a sole step is saved before its merge
 	j.Room = j.room(0, len(j.Sizes))
 	if info.GetMerges() != "" {
 		j.Room *= 2 // the result may be as large as its parts

@@ -140,7 +140,7 @@ func (s *step) startsAnew(t *task, job uint32, h *History) bool {
 	}
 	plan, err := v.Plan(job)
 	s.Check(err)
-	return !NewJob(v.Info, plan, h).Saves && len(v.Info.GetSpec().GetProgram().GetMerge()) == 0
+	return !NewJob(v.Info, plan, h).MayResume
 }
 
 // stopAtBackup ends a job's attempts when they were last known to run, so that nobody is charged for the backup's age.

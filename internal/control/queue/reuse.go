@@ -42,7 +42,7 @@ func (j *Job) Reusable(revoked []string) (winner *api.Attempt, m Makers) {
 		return nil, m
 	}
 	// A handout goes on from the saves of all that its relay knew. The leader never hears of some, if that relay's ledger is lost.
-	if (j.Saves || len(j.Task.Info.GetSpec().GetProgram().GetMerge()) > 0) && slices.ContainsFunc(j.Earlier, (*Run).Handout) {
+	if j.MayResume && slices.ContainsFunc(j.Earlier, (*Run).Handout) {
 		return nil, m
 	}
 	m = Makers{Tokens: slices.Clone(j.Plan.GetReusedTokens()), Personal: j.Plan.GetReusedPersonal()}

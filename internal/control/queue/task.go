@@ -61,7 +61,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 		Task: &Task{
 			ID: id, User: info.GetUser(), Jobs: info.GetSpan(), Mixed: info.GetMixed(), Needs: spec.GetNeeds(), Columns: spec.GetProgram().Selection(),
 			Stream: spec.GetProgram().Streams(), StreamsFiles: spec.GetProgram().StreamsFiles(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
-			Checkpoints: spec.GetProgram().GetCheckpoint() != "", SaveEveryS: spec.GetProgram().GetSaveEveryS(), Priority: int(p.GetPriority()),
+			Checkpoints: spec.GetProgram().GetCheckpoint() != "", AutoSave: spec.GetProgram().GetAutoSave(), SaveEveryS: spec.GetProgram().GetSaveEveryS(), Priority: int(p.GetPriority()),
 			Preview: spec.GetProgram().GetPreview(),
 		},
 		owner: q.user(info.GetUser()), progress: p, sparse: info.GetSparse(),

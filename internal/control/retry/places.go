@@ -19,6 +19,7 @@ const lossesToShun = 5
 // Steer tells the scheduler what follows from the past for u's next attempt, which its ID names.
 func (p *Past) Steer(u *spec.Job) {
 	var misses []spec.Place
+	p.steerToSave(u)
 	u.Avoid, u.Outgrew, u.Lost, u.Preempted, u.Starved, u.Interrupted = nil, 0, nil, 0, false, len(p.Own)
 	raised, final := false, p.FinalOnReach(u.ID.Attempt)
 	for _, a := range p.Avoided() {
@@ -55,9 +56,6 @@ func (p *Past) Steer(u *spec.Job) {
 		u.Starved = u.Starved || CauseOf(a) == api.Cause_CAUSE_STARVED
 	}
 	u.Avoid, u.Missed = append(u.Avoid, misses...), len(misses)
-	if p.SaveNeeds() == api.RuledTag && !slices.Contains(u.Needs.Tags, api.RuledTag) {
-		u.Needs.Tags = append(slices.Clip(u.Needs.Tags), api.RuledTag)
-	}
 	if n := len(p.Own); n > 0 && p.Own[n-1].GetUsage().GetUnsaved() != "" {
 		u.Saves = false // it went on with no saves kept, and may again
 	}

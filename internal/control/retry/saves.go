@@ -1,13 +1,26 @@
 package retry
 
-import "slices"
+import (
+	"slices"
+	"strings"
 
-// SaveNeeds is the tag without which a machine cannot go on from the newest save that is known of, if any.
-func (p *Past) SaveNeeds() string {
+	"example.org/tess/api"
+	"example.org/tess/internal/control/schedule/spec"
+)
+
+// steerToSave tells the scheduler which machines can go on from the newest save that is known of.
+// It may give up an image, since that class of machine may never be free. Pilots of release 0.8 only become fewer.
+func (p *Past) steerToSave(u *spec.Job) {
 	for _, a := range slices.Backward(p.Own) {
-		if u := a.GetUsage(); u.GetSaves() > 0 && !a.GetOutlived() {
-			return u.GetSaveNeeds()
+		last := a.GetUsage()
+		if last.GetSaves() == 0 || a.GetOutlived() {
+			continue
 		}
+		if class, imaged := strings.CutPrefix(last.GetSaveNeeds(), api.ClassTag); imaged {
+			u.Image, u.Saves, u.Done = class, true, last.GetSavedS()
+		} else if tag := last.GetSaveNeeds(); tag == api.RuledTag && !slices.Contains(u.Needs.Tags, tag) {
+			u.Needs.Tags = append(slices.Clip(u.Needs.Tags), tag)
+		}
+		return
 	}
-	return ""
 }

@@ -20,6 +20,8 @@ type Wait struct {
 	// Time is what a pilot must have left: the job's limit, or else what it is expected to take.
 	Time float64
 
+	ImageWait float64 // for which it may yet wait for the class of machine that its image needs
+
 	Fit        int  // pilots that could run it
 	FitFree    int  // of those, the ones that have room now
 	Avoided    int  // and of those, the ones that it keeps away from, since it has failed there
@@ -71,6 +73,9 @@ func (s *Scheduler) Explain(spec Job) Wait {
 	w.Time, w.Disk = n.Time, t.MachineDisk(n.Disk)
 	if j != nil {
 		w.Time = j.Need.Time
+	}
+	if j != nil {
+		w.ImageWait = s.state.ImageWait(j)
 	}
 	fitsIn := make([]bool, len(s.state.Regions))
 	for _, p := range s.state.Pilots {

@@ -9,6 +9,7 @@ func (s *Scheduler) SetPilot(id uint64, m Machine) {
 		p = &state.Pilot{ID: id, Machine: m, SpareSince: s.state.Now}
 		p.Shape = s.state.JoinShape(p)
 		p.JoinSite()
+		s.state.CountClass(p, 1)
 		p.Free = state.Size{Resources: m.Resources, MachineDisk: m.Disk, Tags: p.Shape.Bits | state.NarrowBit}
 		s.state.Pilots[id] = p
 		s.state.Speeds.Join(p)
@@ -50,6 +51,7 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	s.state.LeaveOffer(p)
 	s.state.LeaveShape(p)
 	p.LeaveSite()
+	s.state.CountClass(p, -1)
 	if j := p.Reserved; j != nil {
 		s.state.Unreserve(j)
 	}
@@ -60,6 +62,14 @@ func (s *Scheduler) Reclaimed(site string) {
 	if reclaims := s.state.Sites[site]; reclaims != nil {
 		reclaims.Lose()
 	}
+}
+
+// Life is the mean time until an attempt's machine is reclaimed, going by its site's, or 0 if it never is.
+func (s *Scheduler) Life(id AttemptID) float64 {
+	if v := s.runs[id]; v != nil && v.Pilot.Machine.Reclaimable {
+		return float64(s.state.Life(v.Pilot.Shape))
+	}
+	return 0
 }
 
 // SetCongested says whether a pilot's network is full of inputs that it has yet to fetch. Other pilots then get work first.

@@ -94,6 +94,7 @@ func (s *Scheduler) race(v *state.Run, spec Job, remedy racing.Remedy) []Race {
 	var p *state.Pilot
 	var leaving []*state.Run
 	j := s.boundJob(v.Job.Task.Task, spec, func(j *state.Job) {
+		j.Image = v.Job.Image
 		j.Need.Time, j.Need.Life = max(j.Need.Time, s.state.Prospect(v).Again), s.matcher.LifeOfRacer(v.Job)
 		if p = s.steward.Host(v, j); p == nil && remedy == racing.Rescue {
 			p, leaving = s.preempter.ForRacer(v, j)

@@ -137,6 +137,7 @@ func (s *Scheduler) BelongsOnSteady(t Task, spec Job) bool {
 func (s *Scheduler) SetMovable(id AttemptID, stalled float64) {
 	if v := s.runs[id]; v != nil && v.Index > 0 {
 		v.Saved, v.Movable = true, stalled < max(s.state.Length, s.state.Now-v.Started)/10
+		v.Stored()
 	}
 }
 
@@ -149,6 +150,7 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 	j := v.Job
 	s.state.Hear(v, u)
 	s.state.Deliver(v, u)
+	v.Unsaved(u.Unsaved)
 	if j.Untold && u.Next > j.ID.Piece {
 		j.Untold, j.CutFrom = false, min(u.Next+1, j.End)
 	}

@@ -106,12 +106,13 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 
 func (s *Scheduler) reviewJob(j *state.Job) {
 	whole := s.state.Forecast.Length(&j.Task.RunTimes, j.Features)
-	if math.Abs(whole/float64(j.Whole)-1) > 0.02 || j.Feared() > 1.05*float64(j.Urgency) {
+	if math.Abs(whole/float64(j.Whole)-1) > 0.02 || j.Feared() > 1.05*float64(j.Urgency) || s.state.OutOfDate(j) {
 		home := j.Home
 		j.SetHome(nil)
 		j.Weigh(-1)
 		j.Group.Work -= j.Work()
 		s.countWaiting(j, -1)
+		s.state.UpdateImage(j)
 		s.state.Estimate(j)
 		s.countWaiting(j, 1)
 		j.Group.Work += j.Work()

@@ -209,6 +209,8 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	if spec.Resume != "" {
 		j.Resume = g.Region(spec.Resume)
 	}
+	j.Image = spec.Image
+	g.UpdateImage(j)
 	s.matcher.Label(j)
 	g.Estimate(j)
 	return j

@@ -44,7 +44,7 @@ func (r *risk) add(plan *queue.Plan) {
 	r.steps += uint64(steps.Count())
 	r.longestJob = max(r.longestJob, length)
 	switch {
-	case r.spec.GetProgram().GetCheckpoint() != "":
+	case r.spec.GetProgram().GetCheckpoint() != "", r.spec.GetProgram().GetAutoSave():
 	case steps.Count() == 1:
 		r.unsaved++
 		r.longest, r.unbounded = max(r.longest, length), r.unbounded || length == 0
@@ -72,6 +72,9 @@ func (r *risk) sentence() string {
 	case program.GetCheckpoint() != "":
 		every := cmp.Or(api.Duration(program.GetSaveEveryS()), defaultSaveEvery)
 		return fmt.Sprintf("a reclaim costs a job at most the %s since its last save", units.Duration(every).Human())
+	case program.GetAutoSave():
+		every := cmp.Or(api.Duration(program.GetSaveEveryS()), api.MostImageLeases*time.Minute)
+		return fmt.Sprintf("a reclaim costs a job at most the %s since its last save, if its program can be saved and a like machine is free; `tess why` says if not", units.Duration(every).Human())
 	case r.unsaved == 0:
 		return "a reclaim costs a job at most one step"
 	}
@@ -83,7 +86,7 @@ func (r *risk) sentence() string {
 	if r.unsaved < r.jobs {
 		who = fmt.Sprintf("%d of these jobs", r.unsaved)
 	}
-	return fmt.Sprintf("%s %s, so a reclaim costs a job %s; --entries, --slices, --checkpoint or several files with {input} would limit that", who, api.CannotSave, cost)
+	return fmt.Sprintf("%s %s, so a reclaim costs a job %s; --auto-save, --entries, --slices, --checkpoint or several files with {input} would limit that", who, api.CannotSave, cost)
 }
 
 // warnings leaves out jobs that are known to be shorter than a save's interval: saving would gain them nothing.
@@ -93,11 +96,11 @@ func (r *risk) warnings() (warnings []string) {
 	}
 	const keptOff = "which a reclaim would cost, so it keeps off reclaimable machines unless --site names them or no other fits"
 	if step := api.Duration(r.longestStep); step >= longUnsaved {
-		warnings = append(warnings, fmt.Sprintf("a step takes up to %s, %s; more --slices, --entries or --checkpoint would limit that", units.Duration(step).Human(), keptOff))
+		warnings = append(warnings, fmt.Sprintf("a step takes up to %s, %s; more --slices, --entries, --auto-save or --checkpoint would limit that", units.Duration(step).Human(), keptOff))
 	}
 	program := r.spec.GetProgram()
 	every := api.Duration(program.GetSaveEveryS())
-	if program.GetCheckpoint() != "" && every >= longUnsaved && (r.longestJob == 0 || r.longestJob >= longUnsaved.Seconds()) {
+	if (program.GetCheckpoint() != "" || program.GetAutoSave()) && every >= longUnsaved && (r.longestJob == 0 || r.longestJob >= longUnsaved.Seconds()) {
 		warnings = append(warnings, fmt.Sprintf("a job goes %s between saves, %s; a shorter --save-every would limit that", units.Duration(every).Human(), keptOff))
 	}
 	return warnings

@@ -121,6 +121,7 @@ func (svc *Service) whyJob(ctx context.Context, r pebble.Reader, chain queue.Cha
 		case !queue.Finished(a.GetOutcome()):
 			lines.say("%s cost no try: %s", where, retry.Describe(a))
 		}
+		tellSaves(a, where, lines)
 	}
 	return nil
 }

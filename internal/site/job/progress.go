@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -89,9 +90,9 @@ func (a *Attempt) ImageEvery(pause time.Duration) time.Duration {
 		cost = pace.ImageCost{Bytes: last.Bytes, Sending: last.Took}
 	}
 	cost.Pause = pause
-	return pace.ImageTerms{
-		Lease: api.Duration(a.runner.cfg.Settings().GetLeaseS()), Most: api.Duration(a.b.GetProgram().GetSaveEveryS()), Life: api.Duration(a.b.GetMachineLifeS()),
-	}.Interval(cost)
+	lease := api.Duration(a.runner.cfg.Settings().GetLeaseS())
+	most := cmp.Or(api.Duration(a.b.GetProgram().GetSaveEveryS()), api.MostImageLeases*lease)
+	return pace.ImageTerms{Lease: lease, Most: most, Life: api.Duration(a.b.GetMachineLifeS())}.Interval(cost)
 }
 
 // saves reports whether the job has progress to keep, and somewhere to keep it.

@@ -56,6 +56,7 @@ type Job struct {
 	Dataset  string
 	Resume   string  // the region that may hold its checkpoint
 	Done     float64 // run time that the checkpoint covers
+	Image    string  // if set, only a machine of this class can go on from there
 	Avoid    []Place // where it failed
 	// Outgrew counts the first of them, where it only ran out of something that it now has more of.
 	Outgrew int
@@ -99,6 +100,7 @@ type Job struct {
 type Saving struct {
 	ByStep bool    // only a finished step is a save
 	Every  float64 // or else, the interval that its user has set
+	Images bool    // its pilots also save its programs, at least so often, if they can
 }
 
 // Place names a pilot and its machine.
@@ -146,6 +148,7 @@ type Usage struct {
 	PartLeft     bool    // they went to another region
 	Output       int64   // the bytes of a finished job's
 	Next         uint32  // the first step that it has not finished
+	Unsaved      float64 // the part of Computed since its last stored save
 }
 
 // Machine describes a pilot. Only Deadline and User may change while it lives.
@@ -154,6 +157,7 @@ type Machine struct {
 	Region string
 	Resources
 	Tags        []string
+	Class       string // of the images that it makes and can resume
 	Reclaimable bool
 	Site        string  // whose machines are taken back at one rate
 	Keeps       int64   // the bytes of inputs that it can keep for later jobs

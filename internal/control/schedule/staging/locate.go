@@ -32,7 +32,7 @@ func (p *Stager) locate(j *state.Job) {
 	}
 	for i, r := range p.Regions {
 		sp := &j.Spots[i]
-		sp.Overflows, sp.Avoided = p.overflows(j, r), newest > state.SamePilot && p.Newest(j, r) < newest
+		sp.Overflows, sp.Avoided = p.overflows(j, r), newest > state.SamePilot && p.Newest(j, r) < newest || !p.MayResume(j, r)
 	}
 	own, cost := j.Work()/float64(j.Bytes+1), 1e-9
 	for _, in := range j.Inputs {

@@ -155,8 +155,11 @@ func (j *Job) hopeOf(sh *Shape) Novelty {
 	return hoped
 }
 
-// Avoids reports whether j failed on p, or on its host, and could run elsewhere.
+// Avoids reports whether j failed on p, or on its host, and could run elsewhere, or has an image that p cannot resume.
 func (s *Grid) Avoids(j *Job, p *Pilot) bool {
+	if j.Image != "" && j.Image != p.Machine.Class {
+		return true
+	}
 	here := j.novelty(p.Machine.Place)
 	return here < otherHost && (j.Spots == nil || s.Now < j.AvoidsUntil || here < s.Newest(j, nil)) // with no spots it is running
 }

@@ -80,6 +80,7 @@ type Job struct {
 	Missed       int
 	AvoidsUntil  float64
 	ReturnLeases float32
+	Image        string  // the class of machine that it waits for, or has saved on
 	Resume       *Region // where its checkpoint or its parts are
 	Homing       bool    // only that region may take it yet
 

@@ -22,6 +22,7 @@ type Region struct {
 
 	workByMarket [balance.Markets]float64 // of Work, what needs each scarce one
 
+	classes    map[string]machineClass
 	shapes     []*Shape
 	shapeByKey map[shapeKey]*Shape
 	Boards     [Tiers]board

@@ -208,7 +208,7 @@ func (j *Job) Piece(first, end uint32) spec.Job {
 	}
 	unit.ID.Piece = first
 	if first == j.ID.Piece && j.Resume != nil {
-		unit.Resume = j.Resume.Name
+		unit.Resume, unit.Image = j.Resume.Name, j.Image
 	}
 	var bytes int64
 	for _, in := range j.Inputs {

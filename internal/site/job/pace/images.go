@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -10,8 +9,8 @@ import (
 // an interval t wastes c/t in saving and t/2m in work done again, which is least at t = sqrt(2cm).
 
 const (
-	// An interval is between these many leases: 5 and 30 minutes by default.
-	leastImageLeases, mostImageLeases = 5, 30
+	// leastImageLeases is the shortest interval, unless the user sets one: 5 minutes by default.
+	leastImageLeases = 5
 	// mostImageShare of a job's time may go in pauses, unless that would take it past the longest interval.
 	mostImageShare = 0.01
 	// slotBytesPerS makes bytes a cost in a slot's time. A slot's part of its site's link is a few MB/s, so a save that is
@@ -32,17 +31,16 @@ func FirstImage(memory int64) ImageCost { return ImageCost{Bytes: memory / 2} }
 // ImageTerms is what bounds a job's intervals.
 type ImageTerms struct {
 	Lease time.Duration
-	Most  time.Duration // the user's --save-every, if any
+	Most  time.Duration // the longest that one may be
 	Life  time.Duration // the mean time until such a machine is reclaimed; zero if it never is
 }
 
 // Interval is the work after which the next image is due.
 func (t ImageTerms) Interval(last ImageCost) time.Duration {
-	most := cmp.Or(t.Most, mostImageLeases*t.Lease)
 	if t.Life <= 0 {
-		return most
+		return t.Most
 	}
 	cost := last.Pause.Seconds() + max(last.Sending.Seconds(), float64(last.Bytes)/slotBytesPerS)
 	best := max(math.Sqrt(2*cost*t.Life.Seconds()), last.Pause.Seconds()/mostImageShare, (leastImageLeases * t.Lease).Seconds())
-	return time.Duration(min(best, most.Seconds()) * float64(time.Second))
+	return time.Duration(min(best, t.Most.Seconds()) * float64(time.Second))
 }

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -21,7 +22,7 @@ func TestAnImageIsDueAsOftenAsPays(t *testing.T) {
 		"a huge image":          {hour, 0, FirstImage(100e9), 30 * minute},
 		"as its user says":      {10 * hour, minute, ImageCost{Bytes: 100e6}, minute},
 	} {
-		if got := (ImageTerms{Lease: minute, Most: c.most, Life: c.life}).Interval(c.cost); got.Round(time.Second) != c.want {
+		if got := (ImageTerms{Lease: minute, Most: cmp.Or(c.most, 30*minute), Life: c.life}).Interval(c.cost); got.Round(time.Second) != c.want {
 			t.Errorf("%s: every %v, want %v", name, got, c.want)
 		}
 	}

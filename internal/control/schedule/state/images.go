@@ -1,0 +1,87 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A program that its pilot saves (spec.Saving.Images) may turn out to be one that cannot be saved, and its image resumes only on a machine
+// of the same class. So such jobs count as saving only once one of their task has stored an image, and a run only while it goes on storing them.
+// A job that has an image waits for a machine of its class, but no longer than starting again would cost. journal/auto-save-planning.md has the figures.
+
+// classGoneLeases is how long a job waits for a class of which no machine is left, in case one returns.
+const classGoneLeases = 10
+
+// machineClass is the pilots of one class, in one region.
+type machineClass struct {
+	pilots  int
+	emptied float64
+}
+
+// CountClass counts a pilot that joins, or with a sign of -1 leaves.
+func (s *Grid) CountClass(p *Pilot, sign int) {
+	r, class := p.Shape.Region, p.Machine.Class
+	if class == "" {
+		return
+	} else if r.classes == nil {
+		r.classes = map[string]machineClass{}
+	}
+	r.classes[class] = machineClass{r.classes[class].pilots + sign, s.Now}
+	if r.classes[class].pilots == 0 {
+		for name, c := range r.classes {
+			if c.pilots == 0 && s.Now-c.emptied > classGoneLeases*s.Config.Lease {
+				delete(r.classes, name)
+			}
+		}
+	}
+}
+
+// MayResume reports whether r has, or has just had, a machine on which j could go on from its image. Any will do if it has none.
+func (s *Grid) MayResume(j *Job, r *Region) bool {
+	if j.Image == "" {
+		return true
+	}
+	c, known := r.classes[j.Image]
+	return known && (c.pilots > 0 || s.Now-c.emptied < classGoneLeases*s.Config.Lease)
+}
+
+// OutOfDate reports whether a waiting job is to give up its image, or now counts as saving. UpdateImage then makes it so.
+func (s *Grid) OutOfDate(j *Job) bool {
+	return s.givesUpImage(j) || !j.Saves && j.Task.imaged() && j.Earlier == 0
+}
+
+// UpdateImage is for a job that no sum counts just now. The caller estimates it again.
+func (s *Grid) UpdateImage(j *Job) {
+	if s.givesUpImage(j) {
+		j.Image, j.Done = "", 0
+	}
+	j.Saves = j.Saves || j.Task.imaged() && j.Earlier == 0
+}
+
+func (s *Grid) givesUpImage(j *Job) bool { return j.Image != "" && s.ImageWait(j) == 0 }
+
+// ImageWait is how much longer a job waits for a machine that can resume its image.
+func (s *Grid) ImageWait(j *Job) float64 {
+	unheard := s.Now < s.Config.Lease // a new leader may not know the machines yet
+	if j.Image == "" || !unheard && !slices.ContainsFunc(s.Regions, func(r *Region) bool { return s.MayResume(j, r) }) {
+		return 0
+	}
+	atStake := cmp.Or(j.Done, float64(j.Length)*j.LongestStep()/2) // after its first step, only whole steps are known
+	return max(j.Entered+atStake-s.Now, 0)
+}
+
+func (t *Task) imaged() bool { return t.Saving.Images && !t.Saving.ByStep }
+
+// Stored takes word that v has stored a save of its own.
+func (v *Run) Stored() {
+	if j := v.Job; j.Task.Saving.Images {
+		j.Task.Saving.ByStep, j.Image = false, v.Pilot.Machine.Class
+	}
+}
+
+// Unsaved takes word of how much v has worked since its last stored save.
+func (v *Run) Unsaved(seconds float64) {
+	if j := v.Job; j.Task.Saving.Images && j.All <= 1 {
+		j.Saves = (v.Saved || j.Task.imaged()) && seconds < 2*j.Task.Saving.Every
+	}
+}
