@@ -73,8 +73,8 @@ func (w *world) realBytes(bytes float64) float64 {
 	return bytes * realCheckpointBytes / float64(max(w.CheckpointBytes, 1))
 }
 
-// canBeImaged reports whether a pilot would not decline a job that has the option.
-func canBeImaged(j *scenario.Job) bool { return j.AutoSave != nil && j.GPUs == 0 }
+// autoSaves reports whether a job has the option. A replay's does not: its program holds a socket to the replay, which no image can keep.
+func (w *world) autoSaves(j *scenario.Job) bool { return j.AutoSave != nil && !w.AsReplayed }
 
 func (p *pilot) class() string { return p.Site }
 

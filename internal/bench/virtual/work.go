@@ -127,11 +127,11 @@ func (w *world) loadWork() {
 			src := &w.Jobs[at]
 			j := &w.jobs[at]
 			*j = job{Job: src, inputs: make([]int32, 0, len(src.Inputs))}
-			if j.imaged = canBeImaged(src); j.imaged {
+			if j.imaged = w.autoSaves(src) && src.GPUs == 0; j.imaged {
 				j.Job = new(*src)
 				j.Checkpoints = true
 			}
-			if src.AutoSave != nil {
+			if w.autoSaves(src) {
 				spec.Saving.Images, spec.Saving.Every = true, api.MostImageLeases*60*w.second()
 			}
 			for _, name := range src.Inputs {
