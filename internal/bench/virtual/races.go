@@ -5,7 +5,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/scenario"
-	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -22,19 +21,23 @@ type Races struct {
 // A referee does for races what the dispatcher and the log do.
 type referee struct{ *world }
 
-// remedy carries out the scheduler's remedies.
-func (r referee) remedy() {
-	all := r.sched.Remedies(r.rival)
-	for _, race := range all.Races {
+func (r referee) start(races []schedule.Race) {
+	for _, race := range races {
 		raced := r.attempts[race.Of]
 		u := raced.job
 		if saved := r.lastSave(raced); saved > raced.from {
 			u.saved, u.savedIn = saved, raced.pilot.region.name
 		}
-		u.id, u.raced = race.ID, u.raced+1
+		u.id = race.ID
 		r.races.Started++
 		r.launch(u, race.Binding).racer = true
 	}
+}
+
+// remedy carries out the scheduler's remedies.
+func (r referee) remedy() {
+	all := r.sched.Remedies(r.rival)
+	r.start(all.Races)
 	for _, id := range all.Moves {
 		if a := r.attempts[id]; a != nil {
 			r.races.Moved++
@@ -54,7 +57,7 @@ func (r referee) remedy() {
 
 func (r referee) rival(id schedule.AttemptID) (schedule.Job, bool) {
 	a := r.attempts[id]
-	if a == nil || id.Handout != 0 || a.job.raced >= retry.MostRaces {
+	if a == nil || id.Handout != 0 {
 		return schedule.Job{}, false
 	}
 	spec := r.spec(a.job)

@@ -173,6 +173,7 @@ func (w *world) tick() {
 }
 
 func (w *world) decide() {
+	referee{w}.start(w.sched.Claims(referee{w}.rival))
 	began := time.Now()
 	var bound []schedule.Binding
 	var orders []schedule.Orders

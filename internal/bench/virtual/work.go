@@ -48,7 +48,6 @@ type unit struct {
 	savedLag float64 // how much longer than that they took
 	savedIn  string
 	live     []*attempt // as the log has it
-	raced    int
 	launches int
 	awayIn   string // the region that was cut off with its last attempt
 	twin     *twin

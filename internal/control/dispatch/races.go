@@ -22,8 +22,8 @@ func (r races) remedy() {
 	r.start(all.Races)
 }
 
-// takeUpForks comes before the waiting jobs are matched.
-func (r races) takeUpForks() { r.start(r.sched.Forks(r.rival)) }
+// claimSlots comes before the waiting jobs are matched.
+func (r races) claimSlots() { r.start(r.sched.Claims(r.rival)) }
 
 func (r races) start(all []schedule.Race) {
 	for _, race := range all {

@@ -193,7 +193,7 @@ func (r *reconciler) turn(inbox []func()) {
 	r.reconcileDue()
 	crowded := false
 	if r.roomKnown() && !r.health.Stores.Full && len(r.pending.ops) < maxOps && r.caches.warmthKnown() {
-		races{r}.takeUpForks()
+		races{r}.claimSlots()
 		bound, more := r.sched.Match()
 		crowded = len(bound) >= crowd
 		for _, b := range prefetched(bound, r.fetch.bindings) {

@@ -45,7 +45,7 @@ type decisions interface {
 	Due() float64
 	Match() (bound []schedule.Binding, more bool)
 	Trims() []schedule.Trim
-	Forks(rival func(schedule.AttemptID) (schedule.Job, bool)) []schedule.Race
+	Claims(rival func(schedule.AttemptID) (schedule.Job, bool)) []schedule.Race
 	Remedies(rival func(schedule.AttemptID) (schedule.Job, bool)) schedule.Remedies
 	Repack(region string, patience func(pilot uint64) float64) []schedule.Dismissal
 }

@@ -140,20 +140,9 @@ func (p *Past) YieldAfter(lease, maxWait float64) float64 {
 	return after(waited)
 }
 
-// MostRaces is how many attempts of a piece may be bound beside another.
-const MostRaces = 3
-
-// MayRace reports whether one more may. A last try that may leave steps out is not raced, or the machine that fails them would win.
-// Nor is a job whose program has failed in a race, which costs it no try.
+// MayRace reports whether an attempt may be bound beside another. The scheduler limits the time that races waste.
+// A last try that may leave steps out is not raced, or the machine that fails them would win. Nor is a job whose program has failed in a race, which costs it no try.
 func (p *Past) MayRace() bool {
-	races := 0
-	for _, a := range p.Own {
-		if a.GetOutlived() && CostsTry(a.GetOutcome()) {
-			return false
-		}
-		if a.GetRaces() != 0 {
-			races++
-		}
-	}
-	return races < MostRaces && (!p.MaySkip || p.Tries < Tries-1)
+	failed := slices.ContainsFunc(p.Own, func(a *api.Attempt) bool { return a.GetOutlived() && CostsTry(a.GetOutcome()) })
+	return !failed && (!p.MaySkip || p.Tries < Tries-1)
 }

@@ -15,11 +15,11 @@ func TestAForkIsTakenUpBesideWaitingJobs(t *testing.T) {
 		g.match()
 		g.submit(Task{User: "bob"}, many(3, Job{Estimate: 3600})...)
 		other := g.match()[0]
-		if g.remedies(30); len(g.Forks(nextAttempt)) > 0 {
+		if g.remedies(30); len(g.Claims(nextAttempt)) > 0 {
 			t.Fatal("it is raced with no slot free")
 		}
 		g.End(other.ID, nil)
-		if races := g.Forks(nextAttempt); (len(races) == 1) != worth {
+		if races := g.Claims(nextAttempt); (len(races) == 1) != worth {
 			t.Errorf("with a save that may be %g s ahead: %v", lead, races)
 		}
 		if all := g.remedies(lease); len(all.Stops) > 0 {

@@ -22,5 +22,5 @@ func TestAForkIsTakenUpWhereNoSecondSlotComesFree(t *testing.T) {
 	g.submit(Task{User: "ada"}, Job{Estimate: 3600, Saves: true, Fork: 600})
 	g.match()
 	all := g.remedies(30)
-	bugtest.Shows(t, len(all.Races)+len(all.Moves)+len(g.Forks(nextAttempt)) == 0, "4431: with one slot, the save that may be further on is dropped", all)
+	bugtest.Shows(t, len(all.Races)+len(all.Moves)+len(g.Claims(nextAttempt)) == 0, "4431: with one slot, the save that may be further on is dropped", all)
 }

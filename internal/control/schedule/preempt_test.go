@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/tess/internal/control/schedule/preemption"
 	"example.org/tess/internal/control/schedule/state"
 )
 
@@ -90,9 +89,9 @@ func TestALateLongJobTakesTheSlotOfOneThatIsNearlyDone(t *testing.T) {
 	if then := lateLongJob(t, short, false); len(then) > 0 {
 		t.Errorf("a job that had not saved gave way: %+v", then)
 	}
-	short.Preempted = preemption.MaxPreempted
-	if then := lateLongJob(t, short, true); len(then) > 0 {
-		t.Errorf("a job gave way once too often: %+v", then)
+	short.Preempted = 20
+	if then := lateLongJob(t, short, true); len(then) != 1 {
+		t.Errorf("a job that loses nothing by it did not give way, since it has before: %+v", then)
 	}
 }
 

@@ -12,7 +12,7 @@ type races struct {
 	stragglers []*state.Run // that the sweep has found
 	racers     []*state.Run // and some runs that are not, or no longer
 	exposed    []*state.Run // and some that are no longer
-	forked     []*state.Run // that have another save to be raced from, and some that have no longer
+	claiming   []*state.Run // whose racers want the next free slots, and some that no longer do
 	checked    float64      // when it was last asked whether other work could use their slots
 }
 
@@ -24,7 +24,7 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 	if g := s.state; g.Now >= s.races.checked+g.Config.Lease/reviewsPerLease {
 		s.races.checked = g.Now
 		s.races.racers = slices.DeleteFunc(s.races.racers, func(v *state.Run) bool {
-			if v.Racing() && v.Index > 0 && !v.Pilot.IsFresh && !v.Rescuing && s.steward.Wanted(v) {
+			if v.Racing() && v.Index > 0 && !v.Pilot.IsFresh && s.steward.Wanted(v) {
 				all.Stops = append(all.Stops, v.Job.ID)
 				s.End(v.Job.ID, nil)
 			}
@@ -39,17 +39,14 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 		if v.Index == 0 {
 			continue
 		}
-		switch remedy := s.steward.Judge(v); remedy {
+		switch s.steward.Judge(v) {
 		case racing.Move:
+			v.Job.Moves()
 			v.Leaving, v.Movable, all.Moves = true, false, append(all.Moves, v.Job.ID)
-		case racing.Race, racing.Rescue:
-			if v.RescueAfter = s.state.Now + racing.LeastGainLeases*s.state.Config.Lease; remedy == racing.Race {
-				v.RaceAfter = v.RescueAfter
-			}
-			spec, ok := rival(v.Job.ID)
-			if v.Unraceable = !ok; ok && s.runs[spec.ID] == nil {
-				all.Races = append(all.Races, s.race(v, spec, remedy)...)
-			}
+		case racing.Race:
+			all.Races = append(all.Races, s.race(v, rival)...)
+		case racing.Claim:
+			s.races.claim(v)
 		case racing.None:
 		}
 	}
@@ -61,45 +58,51 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 // SetFork gives a running attempt a Job.Fork, counted from its start.
 func (s *Scheduler) SetFork(id AttemptID, seconds float64, step uint32) {
 	if v := s.runs[id]; v != nil {
-		if v.Job.Fork == 0 {
-			s.races.forked = append(s.races.forked, v)
-		}
+		s.races.claim(v)
 		v.Job.Fork, v.Job.ForkStep = float32(seconds), step
 	}
 }
 
-// Forks gives slots that have just come free to racers whose saves may be well ahead. Call it before Match, which would leave
+func (r *races) claim(v *state.Run) {
+	if !v.Claiming {
+		v.Claiming, r.claiming = true, append(r.claiming, v)
+	}
+}
+
+// Claims gives slots that have just come free to the racers that cannot wait for idle ones. Call it before Match, which would leave
 // them none on a busy grid. rival is as in Remedies.
-func (s *Scheduler) Forks(rival func(AttemptID) (Job, bool)) (started []Race) {
+func (s *Scheduler) Claims(rival func(AttemptID) (Job, bool)) (started []Race) {
 	const perCall = 16
-	for range min(len(s.races.forked), perCall) {
-		v := s.races.forked[0]
-		if s.races.forked = s.races.forked[1:]; v.Index == 0 || !s.steward.ForkAtStake(v) {
+	for range min(len(s.races.claiming), perCall) {
+		v := s.races.claiming[0]
+		if s.races.claiming, v.Claiming = s.races.claiming[1:], false; !s.steward.Claims(v) {
 			continue
 		}
-		s.races.forked = append(s.races.forked, v)
-		if !s.steward.MayFork(v) {
-			continue
+		if s.races.claim(v); s.steward.MayClaim(v) {
+			started = append(started, s.race(v, rival)...)
 		}
-		if spec, ok := rival(v.Job.ID); ok && s.runs[spec.ID] == nil {
-			started = append(started, s.race(v, spec, racing.Race)...)
-		}
-		v.RaceAfter = s.state.Now + s.state.Config.Lease/reviewsPerLease
 	}
 	return started
 }
 
-// race starts spec beside v, if there is a pilot for it.
-func (s *Scheduler) race(v *state.Run, spec Job, remedy racing.Remedy) []Race {
+// race starts an attempt beside v, if the queue allows one and there is a pilot for it.
+//
+// Races are limited by the time that they may waste. A run has one racer at a time, so its racers never take longer than it does.
+// The next must wait for an eighth of its age, so one that is raced in vain again and again costs the log few attempts.
+func (s *Scheduler) race(v *state.Run, rival func(AttemptID) (Job, bool)) []Race {
+	g, claims := s.state, s.steward.Claims(v)
+	if v.RaceAfter = g.Now + racing.LeastGainLeases*g.Config.Lease; claims {
+		v.RaceAfter = g.Now + g.Config.Lease/reviewsPerLease
+	}
+	spec, ok := rival(v.Job.ID)
+	if v.Unraceable = !ok; !ok || s.runs[spec.ID] != nil {
+		return nil
+	}
 	var p *state.Pilot
-	var leaving []*state.Run
 	j := s.boundJob(v.Job.Task.Task, spec, func(j *state.Job) {
 		j.Image = v.Job.Image
-		j.Need.Time, j.Need.Life = max(j.Need.Time, s.state.Prospect(v).Again), s.matcher.LifeOfRacer(v.Job)
-		if p = s.steward.Host(v, j); p == nil && remedy == racing.Rescue {
-			p, leaving = s.preempter.ForRacer(v, j)
-		}
-		if p != nil {
+		j.Need.Time, j.Need.Life = max(j.Need.Time, g.Prospect(v, 0.5).Again), s.matcher.LifeOfRacer(v)
+		if p = s.steward.Host(v, j); p != nil {
 			j.RanIn = p.Shape.Region
 			s.stager.Started(j, j.RanIn)
 		}
@@ -107,16 +110,12 @@ func (s *Scheduler) race(v *state.Run, spec Job, remedy racing.Remedy) []Race {
 	if p == nil {
 		return nil
 	}
-	b := Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources}
-	for _, other := range leaving {
-		b.Preempts = append(b.Preempts, other.Job.ID)
-		s.Release(other.Job.ID)
-	}
+	v.RaceAfter = g.Now + max(racing.LeastGainLeases*g.Config.Lease, (g.Now-v.Started)/8)
 	s.steward.Started(v, j, p)
-	s.start(j, p, s.state.Now)
-	s.runs[j.ID].Rescuing = leaving != nil || s.steward.ForkAtStake(v)
+	s.start(j, p, g.Now)
+	s.runs[j.ID].Keeps = claims
 	s.races.pair(v, s.runs[j.ID])
-	return []Race{{Binding: b, Of: v.Job.ID}}
+	return []Race{{Binding: Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources}, Of: v.Job.ID}}
 }
 
 // pair records that the later of two runs races the other, if both are known.

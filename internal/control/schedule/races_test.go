@@ -52,9 +52,9 @@ func (g uneven) remedies(after float64) Remedies {
 	})
 }
 
-func TestAStragglerIsRacedOnlyOnASlotThatNobodyWants(t *testing.T) {
+func TestAStragglerThatCouldMoveIsRacedOnlyOnASlotThatNobodyWants(t *testing.T) {
 	g := newUneven(t, 6)
-	slow, others := g.fill(Job{})
+	slow, others := g.fill(Job{Saves: true})
 	if all := g.remedies(300); len(all.Races) > 0 {
 		t.Fatalf("with no idle slot: %v", all)
 	}
@@ -118,21 +118,20 @@ func TestARacerDoesNotUseUpItsOwnersLimit(t *testing.T) {
 	}
 }
 
-func TestAJobThatCannotLeaveASlowMachineIsRacedInPlaceOfOneThatSaves(t *testing.T) {
+func TestAJobThatCannotLeaveASlowMachineIsRacedInTheNextFreeSlotAndKeepsIt(t *testing.T) {
 	g := newUneven(t, 6)
 	slow, others := g.fill(Job{})
 	for _, b := range others {
 		g.End(b.ID, nil)
 	}
 	g.submit(Task{User: "ada"}, many(30, Job{Estimate: 400, Saves: true})...)
-	savers := map[uint64]AttemptID{}
-	for _, b := range g.match() {
-		g.SetMovable(b.ID, 0)
-		savers[b.Pilot] = b.ID
+	bound := g.match()
+	if races := append(g.remedies(120).Races, g.Claims(nextAttempt)...); len(races) > 0 {
+		t.Fatalf("with no free slot: %v", races)
 	}
-	races := g.remedies(120).Races
-	if len(races) != 1 || races[0].Of != slow.ID || len(races[0].Preempts) != 1 || races[0].Preempts[0] != savers[races[0].Pilot] {
-		t.Fatalf("with no idle slot: %v", races)
+	g.End(bound[0].ID, nil)
+	if races := g.Claims(nextAttempt); len(races) != 1 || races[0].Of != slow.ID || races[0].Pilot != bound[0].Pilot {
+		t.Fatalf("once a slot has come free: %v", races)
 	}
 	if again := g.remedies(60); len(again.Races)+len(again.Stops) > 0 {
 		t.Errorf("while other jobs wait: %v", again)
@@ -168,10 +167,12 @@ func TestAJobFarBehindItsPeersIsRacedThoughItsMachineIsNotKnownToBeSlow(t *testi
 	}
 	g.Advance(3 * 3600)
 	g.submit(Task{User: "ada"}, many(400, Job{Estimate: 400, Saves: true})...)
-	for _, b := range g.match() {
-		g.SetMovable(b.ID, 0)
+	bound := g.match()
+	g.remedies(120)
+	for _, b := range bound {
+		g.End(b.ID, nil)
 	}
-	if races := g.remedies(120).Races; len(races) != 1 || races[0].Of != g.running[0].ID || races[0].Pilot == g.running[0].Pilot {
+	if races := g.Claims(nextAttempt); len(races) != 1 || races[0].Of != g.running[0].ID || races[0].Pilot == g.running[0].Pilot {
 		t.Errorf("races: %v", races)
 	}
 }

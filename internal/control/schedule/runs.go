@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"example.org/tess/internal/control/schedule/forecast"
 	"example.org/tess/internal/control/schedule/matching"
+	"example.org/tess/internal/control/schedule/racing"
 	"example.org/tess/internal/control/schedule/state"
 )
 
@@ -66,7 +68,7 @@ func (s *Scheduler) start(j *state.Job, p *state.Pilot, at float64) {
 	g, v := s.state, &state.Run{Job: j, Pilot: p, Started: at, Step: j.Next}
 	s.runs[j.ID], p.Runs = v, append(p.Runs, v)
 	if j.Spots = nil; j.Fork > 0 {
-		s.races.forked = append(s.races.forked, v)
+		s.races.claim(v)
 	}
 	j.Task.Begun++
 	j.Task.Spread.Begin(j)
@@ -105,6 +107,11 @@ func (s *Scheduler) Adopt(pilotID uint64, t Task, spec Job, age float64) {
 	})
 	s.start(j, p, s.state.Now-age)
 	s.races.pair(s.runs[spec.ID], s.runs[AttemptID{JobID: spec.ID.JobID, Attempt: spec.Rival}])
+	for _, v := range []*state.Run{s.runs[spec.ID], s.runs[spec.ID].Rival} {
+		if v != nil && s.state.Now-v.Started > racing.LeastGainLeases*s.state.Config.Lease { // the reason for a race that has lasted is not known, and may be good
+			v.Keeps = true
+		}
+	}
 }
 
 // boundJob makes the record of a job that was bound without passing through the window. It calls tell while the job's files are known.
@@ -151,9 +158,6 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 	s.state.Hear(v, u)
 	s.state.Deliver(v, u)
 	v.Unsaved(u.Unsaved)
-	if j.Untold && u.Next > j.ID.Piece {
-		j.Untold, j.CutFrom = false, min(u.Next+1, j.End)
-	}
 	j.Task.LongestRun = max(j.Task.LongestRun, j.Done+u.Computed)
 	if v.Observed || !j.Task.Streams {
 		return
@@ -183,6 +187,7 @@ func (s *Scheduler) Trimmed(id AttemptID, end uint32) {
 	if j.Task.Spread != nil {
 		j.Task.Spread.Long = true
 	}
+	s.state.GivesUpSteps(v)
 	s.stager.UnpinFrom(j, end)
 	j.Length *= float32(j.Part(j.Next, end))
 	s.narrow(j, j.Next, end)
@@ -232,23 +237,21 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 		s.stager.Ended(j, j.RanIn)
 	}
 	if finished != nil && finished.Computed > 0 && !j.Copies() {
-		s.state.LearnSpeed(r, finished.Computed)
+		s.state.Learn(r, j.Done+finished.Computed, forecast.Finished)
 		s.learn(j, finished)
 		if j.Share < 1 {
 			s.state.Start += (min(max(r.Held-finished.Computed, 0), s.state.Config.Lease) - s.state.Start) / 32
 		}
 	}
+	s.state.Ends(r)
 }
 
-// learn takes what a finished unit used. A small piece is mostly its start, so it counts only where nothing else is known.
+// learn takes what a finished unit read and wrote.
 func (s *Scheduler) learn(j *state.Job, u *Usage) {
 	t := j.Task
 	if u.Part > 0 {
 		t.Parts = float64(u.Part) / u.Computed / float64(j.Need.Cores)
 		s.state.Parts += (t.Parts - s.state.Parts) / 8
-	}
-	if j.Share > 0.25 || j.Share > 0 && t.RunTimes.Finished == 0 {
-		s.state.Forecast.Learn(&t.RunTimes, j.Features, (j.Done+u.Computed)/float64(j.Share))
 	}
 	if j.Resume == nil {
 		t.Appetite.Read, t.Appetite.Of = t.Appetite.Read+float64(u.Read), t.Appetite.Of+j.ExpectedBytes()

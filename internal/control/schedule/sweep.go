@@ -105,8 +105,7 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 }
 
 func (s *Scheduler) reviewJob(j *state.Job) {
-	whole := s.state.Forecast.Length(&j.Task.RunTimes, j.Features)
-	if math.Abs(whole/float64(j.Whole)-1) > 0.02 || j.Feared() > 1.05*float64(j.Urgency) || s.state.OutOfDate(j) {
+	if s.state.Fear(j); math.Abs(s.state.Expected(j)/float64(j.Length)-1) > 0.02 || s.state.OutOfDate(j) {
 		home := j.Home
 		j.SetHome(nil)
 		j.Weigh(-1)

@@ -195,7 +195,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	for _, lost := range spec.Lost {
 		j.Lost, j.AtLeast = j.Lost+float32(lost), max(j.AtLeast, float32(lost))
 	}
-	j.Features = forecast.Job{Estimate: spec.Estimate, Bytes: j.Bytes, Cores: j.Need.Cores}
+	j.Features = forecast.Job{Estimate: spec.Estimate, Bytes: j.Bytes}
 	if piece {
 		j.Share = float32(spec.Share)
 		if len(j.Inputs) > 0 && spec.Share > 0 {

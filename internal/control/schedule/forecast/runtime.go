@@ -1,35 +1,23 @@
-// Package forecast learns how long jobs take, and how often machines are taken back.
+// Package forecast learns how long jobs take, how fast machines are, and how often they are taken back.
+//
+// Within a real task most jobs are alike, but in one task of five the longest takes over seven times the median, and the
+// short ones finish first. So a forecast is a distribution and not a number. A task is taken to have a median and one of
+// a few spreads. Each finished job says how likely each pair is, and so does each running one, by how long it has lasted.
+// The grid's other tasks give the odds beforehand (prior.go), and the result is the task's curve (curve.go).
+// journal/long-jobs-first.md has the trials.
 package forecast
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // Job is what is known of a whole job before it runs.
 type Job struct {
 	Estimate float64 // its user's; 0 is none
 	Bytes    int64
-	Cores    int
 }
-
-// Task is what a task's finished jobs have shown.
-type Task struct {
-	Finished int
-	ran      float64 // their total run time
-	foretold float64 // their total basis
-	misses   float64 // squares of the logarithms of their run times over what was expected
-}
-
-// Model is what all tasks' finished jobs have shown. The zero Model trusts estimates.
-type Model struct {
-	Default     float64       // the run time assumed while nothing is known
-	regressions [4]regression // by whether a job has an estimate, and inputs
-	typical     mean
-	// The squared logarithm of a run time over what was expected, for a task's first job and for its later ones.
-	firstMiss, laterMiss mean
-}
-
-// samples is how many of a task's jobs teach the regression, so that one large task does not outvote the rest.
-// The usual spread of run times likewise counts as so many of a task's own jobs.
-const samples = 3
 
 // Run times and estimates are taken to lie between these, in seconds, so that no ratio or sum of them overflows.
 const shortest, longest = 1e-2, 1e8
@@ -41,101 +29,199 @@ func plausible(seconds float64) float64 {
 	return shortest
 }
 
-// Basis is what a job's run time is taken to be proportional to, within its task.
-func (j Job) Basis() float64 {
-	if j.Estimate > 0 {
-		return plausible(j.Estimate)
+// size is how long j is taken to be beside t's first job: in proportion to their estimates, or else their bytes. Those are believed only so far.
+func (t *Task) size(j Job) float64 {
+	const most = 16
+	if j.Estimate > 0 && t.first.Estimate > 0 {
+		return plausible(j.Estimate) / plausible(t.first.Estimate)
 	}
-	return float64(j.Bytes + 1)
+	return min(max(float64(j.Bytes+1)/float64(t.first.Bytes+1), 1.0/most), most)
 }
 
-func (m *Model) regression(j Job) *regression {
-	kind := min(j.Bytes, 1)
-	if j.Estimate > 0 {
-		kind += 2
-	}
-	return &m.regressions[kind]
+// Task is what a task's jobs have shown. Its times are those of whole jobs like its first, on an average machine.
+type Task struct {
+	Finished int
+	ran      float64 // their total run time
+	foretold float64 // their total size
+	tallies  []tally // in the order of their bins
+	samples  int     // in those
+	news     int     // changes to them since the curve was fitted
+
+	first  Job     // that was asked about
+	mean   float64 // 0 until there is a curve
+	centre float64 // of the prior that it was fitted to
+	asked  int     // how many tasks had taught that, when it was last looked at
+	curve  curve
+	lesson lesson
 }
 
-// Learn takes the run time of a job from start to end.
-func (m *Model) Learn(t *Task, j Job, seconds float64) {
-	seconds = min(seconds, longest)
-	m.typical.add(seconds)
-	miss := math.Log(seconds / m.Length(t, j))
-	if n := float64(t.Finished); n == 0 {
-		m.firstMiss.add(miss * miss)
-	} else {
-		m.laterMiss.add(miss * miss / (1 + 1/n))
-		t.misses += miss * miss / (1 + 1/n)
+// A Stage says how much is known of a job's length.
+type Stage uint8
+
+// The stages.
+const (
+	none     Stage = iota
+	AtLeast        // it has run for so long
+	Heading        // its finished steps say that it will take so long
+	Finished       // it took so long
+)
+
+// A tally counts the samples of one bin, by their stages.
+type tally struct {
+	bin int32
+	n   [Finished + 1]int32
+}
+
+// A Sample is what one run has added to its task. The zero Sample is nothing.
+type Sample struct {
+	bin   int32
+	stage Stage
+}
+
+// Counts reports whether s is something.
+func (s Sample) Counts() bool { return s.stage != none }
+
+func (t *Task) count(s Sample, n int32) {
+	if !s.Counts() {
+		return
 	}
-	t.ran, t.foretold = t.ran+seconds, t.foretold+j.Basis()
-	t.Finished++
-	if t.Finished <= samples {
-		m.regression(j).learn(j.features(), math.Log(seconds))
+	at, found := slices.BinarySearchFunc(t.tallies, s.bin, func(c tally, bin int32) int { return cmp.Compare(c.bin, bin) })
+	if !found {
+		t.tallies = slices.Insert(t.tallies, at, tally{bin: s.bin})
+	}
+	if t.news++; !found && at == len(t.tallies)-1 { // the longest says most
+		t.news += t.samples / refits
+	}
+	t.tallies[at].n[s.stage] += n
+	if t.samples += int(n); t.tallies[at].n == [Finished + 1]int32{} {
+		t.tallies = slices.Delete(t.tallies, at, at+1)
 	}
 }
 
-// Recall takes word that so many of a task's jobs finished, in so many seconds, before the model was made.
-// They count as few, since their spread is not known.
-func (m *Model) Recall(t *Task, finished int, seconds float64) {
-	if t.Finished == 0 && finished > 0 && seconds > 0 {
-		t.Finished = min(finished, samples)
-		t.ran = seconds / float64(finished) * float64(t.Finished)
-		m.typical.add(seconds / float64(finished))
-	}
-}
+// refits is how often a curve is fitted while as many samples change as it has.
+const refits = 4
 
-// Length returns a job's expected time from start to end. Its task's finished jobs say so if there are any.
-func (m *Model) Length(t *Task, j Job) float64 {
-	length := m.Typical()
-	switch r := m.regression(j); {
-	case t.Finished > 0:
-		if t.foretold == 0 { // they were recalled, and are taken to have been like this one
-			t.foretold = float64(t.Finished) * j.Basis()
-		}
-		length = j.Basis() * t.ran / t.foretold
-	case r.started:
-		length = math.Exp(min(max(r.predict(j.features()), -10), 17))
-	case j.Estimate > 0:
-		length = j.Estimate
-	}
-	return plausible(length)
+// Model is what all tasks' jobs have shown. The zero Model trusts estimates.
+type Model struct {
+	Default float64 // the run time assumed while nothing is known
+	prior
+	typical mean
 }
 
 // Typical is the mean run time of recent jobs.
 func (m *Model) Typical() float64 { return m.typical.or(m.Default) }
 
-// Left returns how long a job of an expected length has left after running for done. One that has overrun still has some.
-func Left(length, done float64) float64 {
-	if done == 0 {
-		return length
+// Note replaces a run's sample with what it has shown now, in seconds of a whole job. It reports whether that is news.
+func (m *Model) Note(t *Task, s *Sample, j Job, seconds float64, stage Stage) bool {
+	m.update(t, j)
+	seconds = plausible(seconds)
+	now := Sample{int32(math.Round(binOf(seconds / t.size(j)))), stage}
+	if stage == Finished {
+		m.typical.add(seconds)
+		t.Finished, t.ran, t.foretold = t.Finished+1, t.ran+seconds, t.foretold+t.size(j)
 	}
-	return max((length-done+math.Hypot(length-done, length/3))/2, length/8)
+	if now == *s {
+		return false
+	}
+	t.Drop(s)
+	t.count(now, 1)
+	if *s = now; stage == Finished { // it may be the last
+		m.update(t, j)
+	}
+	return true
 }
 
-// Variance is that of the logarithm of a job's run time over its Length.
-func (m *Model) Variance(t *Task) float64 {
-	usual := m.laterMiss.or(0.1)
-	if n := float64(t.Finished); n > 0 {
-		return (t.misses + samples*usual) / (n - 1 + samples) * (1 + 1/n)
+// Drop takes back the sample of a run that has ended, unless it has finished.
+func (t *Task) Drop(s *Sample) {
+	if s.stage != Finished {
+		t.count(*s, -1)
 	}
-	return max(m.firstMiss.or(0.25), 2*usual)
+	*s = Sample{}
 }
 
-// Worst is like Left, should the job prove one of the longest few of its task's so many: at least two deviations above the mean,
-// and more once it has overrun that. Run times are taken to be log-normal.
-func (m *Model) Worst(t *Task, jobs uint32, length, done float64) float64 {
-	const few = 32
-	variance := m.Variance(t)
-	var over float64
-	if done > length {
-		over = math.Log(done / length)
+// Recall takes word that so many of a task's jobs finished, in so many seconds, before the model was made.
+func (m *Model) Recall(t *Task, finished int, seconds float64) {
+	if t.Finished == 0 && finished > 0 && seconds > 0 {
+		mean := plausible(seconds / float64(finished))
+		t.Finished, t.ran = finished, mean*float64(finished)
+		m.typical.add(mean)
 	}
-	squares := 4.0 // of the deviations
-	if t.Finished > 0 && jobs > few {
-		squares = max(squares, 2*math.Log(float64(jobs)/few))
+}
+
+// Peers is how many finished jobs make a comparison.
+const Peers = 3
+
+// update fits t's curve again if enough has changed.
+func (m *Model) update(t *Task, j Job) {
+	if t.mean == 0 {
+		t.first = j
 	}
-	return length*math.Exp(math.Sqrt(squares*variance+3*over*over+1e-3)) - done
+	if t.Finished > 0 && t.foretold == 0 { // they were recalled, and are taken to have been like this one
+		t.foretold = float64(t.Finished) * t.size(j)
+		for i := range int32(min(t.Finished, 15)) { // their spread is not known, so they count as few, and lie a little apart
+			t.count(Sample{int32(math.Round(binOf(t.ran/t.foretold))) + (i+2)%5 - 2, Finished}, 1)
+		}
+	}
+	fresh := t.mean > 0 && t.news <= t.samples/refits
+	if fresh && (t.Finished > 0 || t.asked == m.taught) {
+		return
+	}
+	centre, variance := m.expect(t.first)
+	if t.asked = m.taught; fresh && math.Abs(centre-t.centre) < 0.5 {
+		return
+	}
+	t.news, t.centre = 0, centre
+	m.fit(t, variance)
+
+	// The first jobs to finish are the shortest, so those that run count too.
+	if t.mean = timeOf(t.centre); t.Finished > 0 {
+		t.mean = t.ran / t.foretold
+	}
+	sum, n := t.mean*float64(t.Finished), float64(t.Finished)
+	for _, c := range t.tallies {
+		if bin, running := float64(c.bin), float64(c.n[AtLeast]); t.curve.chance(bin) < 0.5 {
+			sum += running * max(t.mean, timeOf(t.curve.outlasted(bin, 0.5)))
+		} else {
+			sum += running * t.mean
+		}
+		sum, n = sum+float64(c.n[Heading])*timeOf(float64(c.bin)), n+float64(c.n[AtLeast]+c.n[Heading])
+	}
+	if n > 0 {
+		t.mean = sum / n
+	}
+}
+
+// Length returns a job's expected time from start to end.
+func (m *Model) Length(t *Task, j Job) float64 {
+	if m.update(t, j); t.Finished == 0 && j.Estimate == 0 { // until one has, its bytes say little
+		return plausible(t.mean)
+	}
+	return plausible(t.mean * t.size(j))
+}
+
+// Outlasts returns the length that a job exceeds with some chance, given that it has lasted so long.
+func (m *Model) Outlasts(t *Task, j Job, lasted, chance float64) float64 {
+	m.update(t, j)
+	return plausible(t.size(j) * timeOf(t.curve.outlasted(binOf(plausible(lasted)/t.size(j)), chance)))
+}
+
+// Usual returns the median length of t's finished jobs, if they were like j, and the deviation of their logarithms as the
+// lower half has it. Unlike the curve, neither is moved by jobs that hang. If none has finished, it is what other tasks suggest.
+func (t *Task) Usual(j Job) (median, deviation float64) {
+	var all, below int32
+	for _, c := range t.tallies {
+		all += c.n[Finished]
+	}
+	var quartile float64
+	for _, c := range t.tallies {
+		if below <= all/4 {
+			quartile = float64(c.bin)
+		}
+		if below += c.n[Finished]; below > all/2 {
+			return t.size(j) * timeOf(float64(c.bin)), (float64(c.bin) - quartile) * binWidth / 0.67
+		}
+	}
+	return t.size(j) * timeOf(t.centre), 0
 }
 
 // mean is an average that forgets: it weighs the last hundred or so samples.

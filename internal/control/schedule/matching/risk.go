@@ -40,8 +40,8 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 }
 
 // LifeOfRacer is the same for an attempt that races j. It risks nothing while j runs, but may come to be alone.
-func (m *Matcher) LifeOfRacer(j *state.Job) float32 {
-	if m.risksTooMuch(j) {
+func (m *Matcher) LifeOfRacer(v *state.Run) float32 {
+	if m.risksTooMuch(v.Job) || m.Endangers(v) && m.FitsSteady(v.Job, nil) {
 		return state.Steady
 	}
 	return 0
@@ -126,12 +126,21 @@ func (m *Matcher) steadySlotIdles(j *state.Job) bool {
 	})
 }
 
+// atRisk is the length that j, which cannot save, is taken to have. It is the feared one if steady slots come free so often that caution costs nothing.
+func (m *Matcher) atRisk(j *state.Job) float64 {
+	const many = 32
+	if slices.ContainsFunc(m.Regions, func(r *state.Region) bool { return r.Steady >= many*j.Need.Cores && m.mayRunSteady(j, r) }) {
+		return max(float64(j.Length), min(float64(j.Feared), m.Remaining()))
+	}
+	return float64(j.Length)
+}
+
 // lifeWorthRisking is how long machines must last on average for j, which cannot save, to risk one rather than wait for a steady one.
 //
 // A job of length l loses about l²/2L to machines that last L. Once there is no time left to start again, a reclaim of any
 // of its task's jobs holds the whole task up, so they all count.
 func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
-	length, wait := float64(j.Length), state.Never
+	length, wait := m.atRisk(j), state.Never
 	if length < SaveLeases*m.Config.Lease {
 		return 0
 	}
@@ -174,7 +183,7 @@ func rounded(life float64) float32 { return float32(math.Exp2(2 * math.Round(mat
 // guessTime sets the time that j needs, unless its user has. It would be lost on a pilot that is about to end, so it needs the
 // time that it is expected to take. That is a guess and must not strand it: the pilots with most time left always fit.
 func (m *Matcher) guessTime(j *state.Job) {
-	if j.Need.Time > 0 && !j.Guessed || j.Reserved != nil || unknownLength(j) && j.AtLeast < j.Length {
+	if j.Need.Time > 0 && !j.Guessed || j.Reserved != nil || unknownLength(j) && j.AtLeast < j.Whole {
 		return
 	}
 	var longest float64

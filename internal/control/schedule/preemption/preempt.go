@@ -19,20 +19,14 @@ type Preempter struct {
 // New returns a preempter that makes room for the jobs that a matcher has posted.
 func New(m *matching.Matcher) *Preempter { return &Preempter{Grid: m.Grid, matcher: m} }
 
-// MaxPreempted is how often one job may have to give way.
-const MaxPreempted = 4
-
 // mayLeave reports whether v could save and leave for little. One that streams would have to win its share of the link again.
 func mayLeave(v *state.Run) bool {
 	j := v.Job
-	return v.Movable && !j.Express && j.Streamed == nil && j.Preempted < MaxPreempted
+	return v.Movable && !j.Express && j.Streamed == nil
 }
 
 // worst is how long v may have left.
-func (p *Preempter) worst(v *state.Run) float64 {
-	j := v.Job
-	return p.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, p.Forecast.Length(&j.Task.RunTimes, j.Features)*float64(j.Share), j.Done+p.Now-v.Started)
-}
+func (p *Preempter) worst(v *state.Run) float64 { return p.Ahead(v, p.Weights.Risk) }
 
 // roomOn returns the runs, least urgent first, whose leaving would let j start on pl, if there are such.
 func (p *Preempter) roomOn(pl *state.Pilot, j *state.Job, givesWay func(*state.Run) bool) (leaving []*state.Run) {
@@ -99,30 +93,12 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 		if successor == nil || float64(successor.Urgency) < p.Weights.Preempt*max(p.Remaining(), r.Queued()) {
 			return nil, nil
 		}
-		limit := float64(successor.Urgency) - p.Length/3
+		limit := min(float64(successor.Urgency)-p.Length/3, p.Remaining())
 		return successor, p.roomOn(pl, successor, func(o *state.Run) bool {
 			return p.worst(o) < limit && p.Width(o.Job) < p.Width(successor)+0.25 && p.yields(o, successor)
 		})
 	}
 	return nil, nil
-}
-
-// ForRacer returns a good machine of v's region for j, which is to race v, and the runs that should give way. They have time to spare.
-func (p *Preempter) ForRacer(v *state.Run, j *state.Job) (host *state.Pilot, leaving []*state.Run) {
-	givesWay := func(o *state.Run) bool { return o.Rival == nil && p.yields(o, j) && o.Left < p.Remaining()/4 }
-	j.Class.AnyShape(v.Pilot.Shape.Region, func(sh *state.Shape) bool {
-		for _, host = range sh.Some(j.Serial) {
-			better := p.Speeds.Speed(host) > 0.98 && host.Machine.Host != v.Pilot.Machine.Host
-			if better && host.Reserved == nil && host.Machine.Finishing == nil && (host.Only == nil || host.Only == j.Task.Owner) && !p.Avoids(j, host) {
-				if leaving = p.roomOn(host, j, givesWay); leaving != nil {
-					return true
-				}
-			}
-		}
-		host = nil
-		return false
-	})
-	return host, leaving
 }
 
 // yields reports whether fair share lets v give way to j.

@@ -19,22 +19,22 @@ func savesWhenAsked(j *state.Job) bool { return j.Saves && !j.Task.Saving.ByStep
 // It need not have shown that yet, if it would otherwise still be waiting.
 func (s *Steward) sheltered(v *state.Run) bool {
 	j := v.Job
-	return savesWhenAsked(j) && (v.Saved || v.Stopgap) && j.Preempted < mostMoves && s.Exposed(v) && s.steadyHost(v, *j) != nil
+	return savesWhenAsked(j) && (v.Saved || v.Stopgap) && s.Exposed(v) && s.steadyHost(v, *j) != nil
 }
 
 // steadyHost returns an idle machine that is never reclaimed, on which j would beat v. If v is exposed, j need not beat it.
 func (s *Steward) steadyHost(v *state.Run, j state.Job) *state.Pilot {
 	j.Need.Life = state.Steady
-	p := s.Prospect(v)
+	p := s.Prospect(v, 0.5)
 	if s.Exposed(v) {
 		p.Left = state.Never
 	}
-	return s.hostFor(v, &j, p, p.Again, false)
+	return s.hostFor(v, &j, p, p.Again)
 }
 
 // Covers reports whether v, which is exposed, would be raced on a new steady machine of a shape, and its region has none idle.
 func (s *Steward) Covers(sh *state.Shape, whole state.Size, v *state.Run) bool {
 	j, r := v.Job, sh.Region
-	fits := j.Need.Fits(whole) && j.Class.Fits(sh) && s.Prospect(v).Again <= whole.Time
+	fits := j.Need.Fits(whole) && j.Class.Fits(sh) && s.Prospect(v, 0.5).Again <= whole.Time
 	return fits && !v.Unraceable && !j.Task.Owner.Capped && lacking(j, r, v.Step) == 0 && s.SteadyFreeFor(j, r) < j.Need.Cores
 }

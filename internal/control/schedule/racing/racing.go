@@ -2,7 +2,7 @@
 package racing
 
 import (
-	"math"
+	"slices"
 
 	"example.org/tess/internal/control/schedule/matching"
 	"example.org/tess/internal/control/schedule/state"
@@ -23,24 +23,22 @@ type Remedy int
 
 // The remedies. One with steps that it has not started gives those up first, which is the preempter's business.
 const (
-	None   Remedy = iota
-	Move          // it saves, leaves, and is bound again
-	Race          // a second attempt starts beside it, from its last save
-	Rescue        // the same, in the slot of a run that saves and leaves
+	None  Remedy = iota
+	Move         // it saves, leaves, and is bound again
+	Race         // a second attempt starts beside it, from its last save
+	Claim        // the same, in the next slot that comes free
 )
 
-const (
-	// LeastGainLeases is the least time that is worth another attempt.
-	LeastGainLeases = 5
-	// mostMoves is how often a job may have been stopped before it is left where it is.
-	mostMoves = 6
-)
+// LeastGainLeases is the least time that is worth another attempt.
+const LeastGainLeases = 5
+
+// wary is the chance with which a run may be longer than it is judged to be.
+const wary = 0.25
 
 // Judge returns the remedy for v.
 func (s *Steward) Judge(v *state.Run) Remedy {
 	j := v.Job
-	moves := (v.Saved || uncut(v)) && !j.Divisible() && j.Preempted < mostMoves
-	races := (!j.Divisible() || v.Step+1 == j.End) && v.Step < max(j.End, 1) && !j.Merge() && s.Now >= v.RaceAfter
+	moves, races := (v.Saved || uncut(v)) && !j.Divisible(), s.raceable(v)
 	if !moves && !races && !v.Stopgap || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() {
 		return None
 	} else if races && s.forkHost(v, j) != nil {
@@ -48,73 +46,53 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	} else if s.Now-v.Started < s.Config.Lease {
 		return None
 	}
-	p := s.Prospect(v)
+	p := s.Prospect(v, wary)
 	switch {
-	case moves && uncut(v) && p.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), moves && v.Saved && s.mayEndTheNight(v), s.sheltered(v):
+	case moves && uncut(v) && v.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), s.sheltered(v):
 		return Move
 	case races && !savesWhenAsked(j) && s.Exposed(v) && s.steadyHost(v, *j) != nil:
 		return Race
 	case p.Left < s.Weights.Straggler*s.Remaining():
-	case moves && v.Movable && s.movePays(v, state.Prospect{Left: p.Left - p.Waits - p.Overdue}, p.Work):
+	case moves && v.Saved && s.movePays(v, p.Work):
 		return Move
-	case races && s.hostFor(v, j, p, p.Again, false) != nil:
+	case races && s.hostFor(v, j, p, p.Again) != nil:
 		return Race
-	}
-	if races && s.Now >= v.RescueAfter && s.stranded(v) {
-		return Rescue
+	case races && s.stranded(v, p):
+		return Claim
 	}
 	return None
 }
 
-// stranded reports whether v cannot leave a slow machine, on which it may end the night. Idle slots would come too late for it, so its racer may take one that is in use.
-func (s *Steward) stranded(v *state.Run) bool {
-	if v.Job.Saves || v.Job.Streamed != nil || v.Job.Task.Owner.Capped {
-		return false
-	} else if s.farBehind(v) {
-		return true
-	} else if !s.Slow(v.Pilot) {
-		return false
-	}
-	done, worst := s.worst(v)
-	left := worst / s.Speeds.Speed(v.Pilot)
-	return left > s.Weights.Straggler*s.Remaining() && s.pays(state.Prospect{Left: left}, done+worst+v.Stalled)
-}
-
-// farBehind reports whether v has run for far longer than its task's finished jobs, and for much of the time that is left.
-// Its machine may not have shown its speed, if all of its jobs are long.
-func (s *Steward) farBehind(v *state.Run) bool {
-	const peers = 16
-	times, computed := &v.Job.Task.RunTimes, s.Now-v.Started-v.Stalled
-	return times.Finished >= peers && computed > max(s.Weights.Straggler*s.Remaining(), 2*LeastGainLeases*s.Config.Lease) &&
-		computed > s.Forecast.Length(times, v.Job.Features)*max(2, math.Exp(3*math.Sqrt(s.Forecast.Variance(times))))
-}
-
-// worst returns how long an average machine would have needed for what v has done, and would need for the rest should it be one of its task's longest.
-func (s *Steward) worst(v *state.Run) (done, left float64) {
+// raceable reports whether a second attempt of v's steps may start now.
+func (s *Steward) raceable(v *state.Run) bool {
 	j := v.Job
-	length := s.Forecast.Length(&j.Task.RunTimes, j.Features) * float64(j.Share)
-	done = j.Done + (s.Now-v.Started-v.Stalled)*s.Speeds.Speed(v.Pilot)
-	return done, s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, length, done)
+	return (!j.Divisible() || v.Step+1 == j.End) && v.Step < max(j.End, 1) && !j.Merge() && s.Now >= v.RaceAfter && !j.Task.Owner.Capped && !v.Leaving && !v.Trimming
 }
 
 // uncut reports whether v has steps left that could run side by side, and cannot give them up, since a relay started it.
 func uncut(v *state.Run) bool { return v.Job.ID.Handout != 0 && v.Job.Saves && v.Step+2 < v.Job.End }
 
-// mayEndTheNight reports whether v is on a slow machine, and should leave it in case it is one of the longest of its task.
-func (s *Steward) mayEndTheNight(v *state.Run) bool {
-	if !s.Slow(v.Pilot) {
+// movePays reports whether v would end sooner on another machine, by more than the move costs: on one that its region will soon have free, or one that is idle beside its inputs.
+func (s *Steward) movePays(v *state.Run, work float64) bool {
+	const noise = 1.08 // in what is known of speeds
+	j, home := v.Job, v.Pilot.Shape.Region
+	pays := func(speed float64, r *state.Region) bool {
+		return work/s.Speed(v.Pilot) > noise*work/speed+1.5*v.Restart(r)+LeastGainLeases*s.Config.Lease
+	}
+	if j.Streamed != nil || !pays(fastest, home) {
 		return false
 	}
-	speed := s.Speeds.Speed(v.Pilot)
-	_, worst := s.worst(v)
-	return worst/speed > s.Remaining() && s.movePays(v, state.Prospect{Left: worst / speed}, worst+v.Stalled)
+	return (s.Width(j) < 2 || s.Slow(v.Pilot)) && pays(s.Fast(j, v.Pilot), home) && s.HasBetter(j, v.Pilot) || slices.ContainsFunc(s.Regions, func(r *state.Region) bool {
+		if r.Cores == r.Busy || r != home && (r.Idle() <= 0 || r.Tight() || lacking(j, r, v.Step) > 0) {
+			return false
+		}
+		p := s.fastestIdle(j, r, v.Pilot)
+		return p != nil && pays(s.Speed(p), r)
+	})
 }
 
-// movePays reports whether v, with so much work left, would find a better machine in its region: soon if its own is slow, or else now.
-func (s *Steward) movePays(v *state.Run, p state.Prospect, work float64) bool {
-	j := v.Job
-	return s.Slow(v.Pilot) && s.pays(p, work) && j.Streamed == nil && s.HasBetter(j, v.Pilot.Shape.Region) || s.hostFor(v, j, p, work, true) != nil
-}
+// fastest is the most that a machine is expected to be.
+const fastest = 1.5
 
 // Host returns the idle pilot on which j should race v, which runs the same steps, if there is one.
 func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
@@ -127,8 +105,11 @@ func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 			return p
 		}
 	}
-	p := s.Prospect(v)
-	return s.hostFor(v, j, p, p.Again, false)
+	p := s.Prospect(v, wary)
+	if host := s.hostFor(v, j, p, p.Again); host != nil || !s.Claims(v) {
+		return host
+	}
+	return s.freedFor(v, j)
 }
 
 // pays reports whether an attempt that takes so long is worth making.
@@ -136,23 +117,22 @@ func (s *Steward) pays(p state.Prospect, takes float64) bool {
 	return p.Left > s.Weights.Sooner*takes+LeastGainLeases*s.Config.Lease
 }
 
-// hostFor looks for a machine that would do so much work in time to pay, with v's inputs. If near is set, they must be in v's region.
-func (s *Steward) hostFor(v *state.Run, j *state.Job, p state.Prospect, work float64, near bool) (best *state.Pilot) {
-	const fastest = 1.5
+// hostFor looks for a machine that would do so much work in time to pay, with v's inputs.
+func (s *Steward) hostFor(v *state.Run, j *state.Job, p state.Prospect, work float64) (best *state.Pilot) {
 	if !s.pays(p, work/fastest) || j.Task.Owner.Capped {
 		return nil
 	}
 	soonest, home := state.Never, v.Pilot.Shape.Region
 	for _, r := range s.Regions {
-		if r.Cores == r.Busy || r != home && (near || r.Tight()) {
+		if r.Cores == r.Busy || r != home && r.Tight() {
 			continue
 		}
 		lack := lacking(j, r, v.Step)
-		if lack > 0 && (near || r != home && !s.mayFetch(r, lack)) {
+		if lack > 0 && r != home && !s.mayFetch(r, lack) {
 			continue
 		}
 		if pl := s.fastestIdle(j, r, v.Pilot); pl != nil {
-			takes := work/s.Speeds.Speed(pl) + p.Waits*sharedWait(v, pl)
+			takes := work/s.Speed(pl) + p.Waits*sharedWait(v, pl)
 			if r != home {
 				takes += lack / r.Rate()
 			}
@@ -217,7 +197,7 @@ func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot)
 		stride := max(len(o.Pilots)/sampled, 1)
 		for i := int(j.Serial % uint64(stride)); i < len(o.Pilots); i += stride {
 			p := o.Pilots[i]
-			if speed := s.Speeds.Speed(p); speed > most && (apart == nil || p.Machine.Host != apart.Machine.Host) && s.mayStart(j, p) {
+			if speed := s.Speed(p); speed > most && (apart == nil || p.Machine.Host != apart.Machine.Host) && s.mayStart(j, p) {
 				best, most = p, speed
 			}
 		}
@@ -232,22 +212,31 @@ func (s *Steward) mayStart(j *state.Job, p *state.Pilot) bool {
 		j.Need.Band.Within(s.ReadBand(p.Shape.Region, p.Machine.Site))
 }
 
-// Faster returns the pilot that should start j, which p was about to. That is another of p's region if j would end the night, and one that is idle is faster.
+// Faster returns the pilot that should start j, which p was about to. That is another if j may end the night, and one that is idle is faster.
+// It is in p's region, unless j has been moved for that.
 func (s *Steward) Faster(j *state.Job, p *state.Pilot) *state.Pilot {
 	const margin = 1.05
-	speed := s.Speeds.Speed(p)
-	if !s.Planned() || j.Reserved != nil || j.Divisible() || float64(j.Length)/speed < s.Weights.Straggler*s.Remaining() {
+	best, home := p, p.Shape.Region
+	if !s.Planned() || j.Reserved != nil || j.Divisible() || float64(j.Feared)/s.Speed(p) < s.Weights.Straggler*s.Remaining() {
 		return p
 	}
-	if other := s.fastestIdle(j, p.Shape.Region, p); other != nil && s.Speeds.Speed(other) > margin*speed {
-		return other
+	for _, r := range s.Regions {
+		if r != home && (j.Preempted == 0 || j.Spots[r.Index].Absent > 0 || j.Streamed != nil || r.Idle() <= 0 || r.Tight()) {
+			continue
+		}
+		if other := s.fastestIdle(j, r, p); other != nil && s.Speed(other) > margin*s.Speed(best) && (r == home || s.matcher.Takes(other, j)) {
+			best = other
+		}
 	}
-	return p
+	return best
 }
 
 // Wanted reports whether a waiting job could start on the pilot of v, a racer, if it had no racers, or anywhere if v did not count toward its owner's limit.
 func (s *Steward) Wanted(v *state.Run) bool {
-	p := v.Pilot
+	p, u := v.Pilot, v.Job.Task.Owner
+	if crowds := u.Capped && u.Waiting > 1e-3; crowds || v.Keeps {
+		return crowds
+	}
 	q := &state.Query{Free: p.Free, Shape: p.Shape, User: p.Only, Takes: func(j *state.Job) bool { return s.matcher.Takes(p, j) }}
 	q.Free.Time, q.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
 	for _, other := range p.Runs {
@@ -264,6 +253,5 @@ func (s *Steward) Wanted(v *state.Run) bool {
 			return true
 		}
 	}
-	u := v.Job.Task.Owner
-	return p.Reserved != nil || u.Capped && u.Waiting > 1e-3
+	return p.Reserved != nil
 }

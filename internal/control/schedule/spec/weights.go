@@ -29,6 +29,7 @@ type Weights struct {
 	Blocked float64 // how long a frugal region's slots stand idle before it evicts what jobs wait for
 
 	// The order of jobs.
+	Risk     float64 // the chance of a typical job being longer than its worst
 	Critical float64 // the part of the time that is left that a job must need, at worst, to go before fair share
 	Preempt  float64 // and to take a running job's slot
 	Unsaved  float64 // the part of its length that a job which cannot save needs on top
@@ -44,7 +45,7 @@ type Weights struct {
 
 	// Stragglers.
 	Slow      float64 // the speed, over the average, under which a machine gets no job that would end the night there
-	Straggler float64 // the part of the time that is left that a run must need to be moved or raced
+	Straggler float64 // the part of the time that is left that a job must need to be choosy, moved or raced
 	Sooner    float64 // how many times as long it must need where it is as on the other machine
 
 	// Pieces.
@@ -60,9 +61,9 @@ func DefaultWeights() Weights {
 		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2,
 		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 10, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
-		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3, Claim: 1.5,
+		Risk: 0.005, Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3, Claim: 1.5,
 		Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
-		Slow: 0.85, Straggler: 0.65, Sooner: 1.2,
+		Slow: 0.85, Straggler: 0.5, Sooner: 1.2,
 		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.35,
 	}
 }

@@ -181,7 +181,7 @@ func (s *Grid) startFlows(v *Run) {
 		}
 		v.bytes[balance.Delivered] = v.bytes[balance.Written]
 	}
-	seconds := float32(max(s.Forecast.Length(&v.Job.Task.RunTimes, v.Job.Features)*float64(v.Job.Share), 1e-3))
+	seconds := float32(max(s.Whole(v.Job)*float64(v.Job.Share), 1e-3))
 	if v.Job.Merge() { // which takes next to no time, and is no measure of a rate
 		seconds = float32(s.Length)
 	}

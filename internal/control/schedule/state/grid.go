@@ -56,6 +56,8 @@ type Grid struct {
 type outlook struct {
 	Parts     float64 // as in Task, of all recent pieces
 	lengths   float64 // the expected run times of their whole jobs
+	longest   float64 // that any has lately run
+	longestAt float64
 	Counted   int
 	Length    float64 // of a typical whole job
 	Work      float64 // core-seconds in the window

@@ -27,7 +27,8 @@ type Task struct {
 	Begun     int  // attempts
 	// LongestRun is the most that one of its jobs has been seen to compute so far.
 	LongestRun float64
-	Peers
+	moved      []uint32           // the last few jobs that were asked to move to a better machine
+	long       map[uint32]float32 // the lengths of jobs that have proved long and been cut, by their numbers
 }
 
 // SmallTask is the most jobs that a small task has.
@@ -60,6 +61,7 @@ type Job struct {
 	Features forecast.Job // of the whole job
 	Whole    float32      // the whole job's expected run time
 	Length   float32      // the part of that which is left to this unit
+	Feared   float32      // what it has left with one chance in ten
 	Urgency  float32      // the time that it needs before the queue's end
 	Done     float64      // run time that its save covers, beyond whole steps
 	Lost     float32      // run time that interruptions have cost it in all, if it cannot save
@@ -154,34 +156,6 @@ func (s *Grid) Width(j *Job) float64 {
 	return max(float64(j.Need.Cores), min(float64(j.Need.Memory)*float64(s.Cores)/max(s.memory, 1), 4))
 }
 
-// Estimate works out j's lengths and urgency afresh. The caller keeps the sums that they are part of.
-func (s *Grid) Estimate(j *Job) {
-	whole := s.Forecast.Length(&j.Task.RunTimes, j.Features)
-	length := balance.Amount(max(whole*float64(j.Share), float64(j.AtLeast)))
-	j.Whole, j.Length = float32(whole), float32(max(balance.Amount(forecast.Left(length, j.Done)), 1e-3))
-	urgency := s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, max(length, 1e-3), j.Done)
-	if !j.Divisible() {
-		urgency = max(urgency, j.Feared()) + s.readTime(j)
-	}
-	switch {
-	case j.Divisible():
-		urgency /= float64(j.End - j.Next)
-	case !j.Saves: // it may have to start twice
-		urgency += s.Weights.Unsaved * length
-	}
-	j.Urgency = float32(urgency)
-}
-
-// Feared is how long j may have left, going by how long others of its task have run. That counts until most have finished, since the first to finish are the shortest.
-func (j *Job) Feared() float64 {
-	const few, beyond, most = 8, 1.3, 4
-	t := j.Task
-	if j.Divisible() || t.RunTimes.Finished >= few && 2*t.RunTimes.Finished > t.Begun {
-		return 0
-	}
-	return min(beyond*t.LongestRun, most*float64(j.Whole))*float64(j.Share) - j.Done
-}
-
 // A run is an attempt that has been given a pilot.
 type Run struct {
 	Job      *Job
@@ -201,14 +175,14 @@ type Run struct {
 	Released bool // its cores and memory are free again
 	runFlows
 
-	Leaving     bool    // it has been asked to move to a faster machine
-	RaceAfter   float64 // when a racer may be sought for it again
-	RescueAfter float64 // and one that displaces other runs
-	Unraceable  bool    // the queue allowed none, when it was last asked
-	Stopgap     bool    // it saves seldom, and began on a reclaimable machine though a steady one was to come
-	Exposed     bool    // it is listed among the runs that need one on a steady machine
-	Rescuing    bool    // it races in a slot that it keeps: another run's, or one for a save that may be well ahead
-	Rival       *Run    // that runs the same steps
+	Leaving    bool    // it has been asked to move to a faster machine
+	RaceAfter  float64 // when a racer may be sought for it again
+	Claiming   bool    // it is listed among the runs whose racers want the next free slots
+	Unraceable bool    // the queue allowed none, when it was last asked
+	Stopgap    bool    // it saves seldom, and began on a reclaimable machine though a steady one was to come
+	Exposed    bool    // it is listed among the runs that need one on a steady machine
+	Keeps      bool    // it races in a slot that it need not give up to waiting jobs
+	Rival      *Run    // that runs the same steps
 	Progress
 }
 
@@ -233,21 +207,6 @@ func (s *Grid) Unlist(v *Run) {
 	n := len(s.Running) - 1
 	s.Running[v.Index-1], s.Running[n].Index = s.Running[n], v.Index
 	s.Running, v.Index, v.Movable = slices.Delete(s.Running, n, n+1), 0, false
-}
-
-// Review brings what a listed run has left up to date.
-func (s *Grid) Review(v *Run) {
-	j, ran := v.Job, s.Now-v.Started
-	length := s.Forecast.Length(&j.Task.RunTimes, j.Features) * float64(j.Share)
-	if !j.Divisible() || v.Step >= j.End || v.Step <= j.Next {
-		speed := s.Speeds.Speed(v.Pilot)
-		v.setLeft(forecast.Left(length, j.Done+ran*speed) / speed)
-		return
-	}
-	// Its own pace counts for more than the forecast, the more of its steps it has finished.
-	done, current := j.Part(j.Next, v.Step), j.Part(v.Step, v.Step+1)
-	length += done * (ran/(done+current) - length)
-	v.setLeft(length * max(1-done-current/2, 0))
 }
 
 func (v *Run) setLeft(left float64) {

@@ -4,6 +4,7 @@ import "example.org/tess/internal/control/schedule/balance"
 
 // A region is the pilots and caches behind one link.
 type Region struct {
+	fast       float64 // see Fast
 	Name       string
 	Index      int
 	Caches     []*Cache

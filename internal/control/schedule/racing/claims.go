@@ -1,0 +1,80 @@
+package racing
+
+import "example.org/tess/internal/control/schedule/state"
+
+// Most racers take only slots that nothing else wants. On a busy grid there are none until the night ends, which is too late for two kinds of run.
+// Those claim the next slot that comes free, and keep it.
+//
+// One is stranded on a slow machine with no way to save. The other has resumed after a reclaim ended its race. That leaves two saves,
+// and nothing shows which is further on, so the race is taken up again from the other. It needs no better machine.
+
+// forkLead is by how many seconds that other save may be ahead of v.
+func (s *Steward) forkLead(v *state.Run) float64 {
+	if v.Step > v.Job.ForkStep {
+		return 0
+	}
+	return float64(v.Job.Fork) - (s.Now - v.Started)
+}
+
+// forkAtStake reports whether that may be more than a reclaim is allowed to cost.
+func (s *Steward) forkAtStake(v *state.Run) bool {
+	return s.forkLead(v) > max(v.Job.Task.Saving.Every, s.Config.Lease)
+}
+
+// stranded reports whether v may end the night, cannot move, and would be beaten by a new attempt on a fast machine.
+// That it has long outlasted its peers counts only if its task's spread does not explain it.
+func (s *Steward) stranded(v *state.Run, p state.Prospect) bool {
+	j := v.Job
+	if !s.Improbable(v) {
+		p = p.Sound()
+	}
+	return !savesWhenAsked(j) && j.Streamed == nil && p.Left > s.Weights.Straggler*s.Remaining() && s.pays(p, p.Again/s.Fast(j, v.Pilot)+p.Waits+v.Restart(v.Pilot.Shape.Region))
+}
+
+// Claims reports whether v's racer should have the next slot that suits it.
+func (s *Steward) Claims(v *state.Run) bool {
+	return v.Index > 0 && v.Rival == nil && (s.forkAtStake(v) || s.stranded(v, s.Prospect(v, wary)))
+}
+
+// MayClaim reports whether such a slot has just come free.
+func (s *Steward) MayClaim(v *state.Run) bool {
+	return s.raceable(v) && s.Now-v.Started >= loggedLeases*s.Config.Lease && s.freedFor(v, v.Job) != nil
+}
+
+// loggedLeases is by when a run is in the log, which a race needs.
+const loggedLeases = 0.1
+
+// freedFor returns a pilot that has room for j, which is to race v, and has yet to be matched.
+func (s *Steward) freedFor(v *state.Run, j *state.Job) *state.Pilot {
+	home, fork := v.Pilot.Shape.Region, s.forkAtStake(v)
+	for _, r := range s.Regions {
+		if len(r.Fresh) == 0 || r != home && (fork || r.Tight() || lacking(j, r, v.Step) > 0) {
+			continue
+		}
+		for _, p := range r.Fresh {
+			if !p.Gone && p.Reserved == nil && j.Class.Fits(p.Shape) && s.mayStart(j, p) &&
+				(fork || p.Machine.Host != v.Pilot.Machine.Host && s.Speed(p) > state.Alike*s.Fast(j, v.Pilot)) {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// forkHost returns an idle pilot on which j could go on from an earlier racer's save, if that may still be ahead of v.
+func (s *Steward) forkHost(v *state.Run, j *state.Job) *state.Pilot {
+	if s.forkLead(v) <= 0 || s.Now-v.Started < loggedLeases*s.Config.Lease {
+		return nil
+	}
+	if p := s.fastestIdle(j, v.Pilot.Shape.Region, nil); p != nil {
+		return p
+	}
+	for _, r := range s.Regions {
+		if r.Cores > r.Busy && !r.Tight() && lacking(j, r, v.Step) == 0 {
+			if p := s.fastestIdle(j, r, nil); p != nil {
+				return p
+			}
+		}
+	}
+	return nil
+}
