@@ -56,6 +56,19 @@ func TestEveryWayToAFileOfTheSoftwareIsChecked(t *testing.T) {
 	}
 }
 
+func TestSoftwareThatHasAnotherNameIsCheckedWhole(t *testing.T) {
+	for at, use := range map[string]string{
+		"/lib/tess-env": "cat /lib/tess-env/table", // most machines have a link there
+		"/tmp/a/env":    "mv /tmp/a /tmp/b; cat /tmp/b/env/table /tmp/a/env/table; mv /tmp/b /tmp/a",
+	} {
+		t.Run(at, func(t *testing.T) {
+			r, b := newTracedRotting(t), shell("("+use+") 2>/dev/null; "+pause)
+			b.Software = &api.Shown{Path: at, Tree: r.tree(map[string]string{"table": "thirteen long"})}
+			r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+		})
+	}
+}
+
 func TestALongRunEndsSoonAfterItHasReadRottenSoftware(t *testing.T) {
 	r, b := newTracedRotting(t), shell(pause+"cat /opt/env/table; exec sleep 600")
 	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}

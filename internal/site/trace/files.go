@@ -226,6 +226,7 @@ func moves(from, to place) func(*tracer, *thread, int64) {
 	return func(t *tracer, th *thread, result int64) {
 		if t.named(th, found, from, result); result == 0 {
 			t.named(th, written, to, result)
+			t.findSoftware()
 		}
 	}
 }

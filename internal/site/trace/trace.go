@@ -416,6 +416,7 @@ func newTracer(opts Options, p Program) *tracer {
 	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
 	t.scope = scope{sleeps: opts.Companion != nil, objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != "", clones: mayClone(p.Dir)}
 	t.began, t.places = time.Now(), map[string]*placeState{}
+	t.findSoftware()
 	for _, name := range opts.Searched {
 		t.follow(t.self, name, true)
 	}

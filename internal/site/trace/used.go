@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 	"path"
-	"slices"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -56,10 +56,25 @@ func (t *tracer) unlisted(why string) {
 	}
 }
 
-func (t *tracer) inSoftware(name string) bool {
-	return slices.ContainsFunc(t.Software, func(folder string) bool {
-		return strings.HasPrefix(name, folder) && (len(name) == len(folder) || name[len(folder)] == '/')
-	})
+// folderOf returns a folder of the software with which a name begins, if any.
+func (t *tracer) folderOf(name string) string {
+	for _, folder := range t.Software {
+		if strings.HasPrefix(name, folder) && (len(name) == len(folder) || name[len(folder)] == '/') {
+			return folder
+		}
+	}
+	return ""
+}
+
+func (t *tracer) inSoftware(name string) bool { return t.folderOf(name) != "" }
+
+// findSoftware makes sure that the kernel knows each folder by the same name. It may lie behind a link, or in one that the program has moved.
+func (t *tracer) findSoftware() {
+	for _, folder := range t.Software {
+		if found, _ := filepath.EvalSymlinks(folder); found != folder {
+			t.unlisted(folder + " has another name")
+		}
+	}
 }
 
 func (t *tracer) list(use Use, name string) {
@@ -92,7 +107,11 @@ func (t *tracer) look(name string) (target string, _ error) {
 // follow lists what a thread's lookup of a name has passed, and returns where that ends, if anywhere.
 // denied says that the thread was kept out of a folder, as the tracer then may be.
 func (t *tracer) follow(thread int, name string, denied bool) (end string) {
-	const mostLinks = 40 // as in Linux
+	const mostLinks = 40                          // as in Linux
+	if folder := t.folderOf(name); folder != "" { // the way there has no links
+		end = folder[:strings.LastIndexByte(folder, '/')]
+		name = name[len(end):]
+	}
 	for links := 0; name != "" && links <= mostLinks; {
 		var part string
 		switch part, name, _ = strings.Cut(name, "/"); {
