@@ -21,14 +21,16 @@ const (
 
 // Content returns length bytes of the file from offset.
 func (f *File) Content(offset, length int64) []byte {
-	skip := offset % ChunkBytes
-	b := make([]byte, skip+length)
 	if strings.HasPrefix(string(f.ContentSeed), QuickSeed) {
+		skip := offset % aes.BlockSize
+		b := make([]byte, skip+length)
 		key := sha256.Sum256([]byte(f.ContentSeed))
 		block, _ := aes.NewCipher(key[:]) // which takes any 32 bytes
-		cipher.NewCTR(block, binary.BigEndian.AppendUint64(make([]byte, 8), uint64((offset-skip)/aes.BlockSize))).XORKeyStream(b, b)
+		cipher.NewCTR(block, binary.BigEndian.AppendUint64(make([]byte, 8), uint64(offset/aes.BlockSize))).XORKeyStream(b, b)
 		return b[skip:]
 	}
+	skip := offset % ChunkBytes
+	b := make([]byte, skip+length)
 	for at, i := int64(0), offset/ChunkBytes; at < int64(len(b)); at, i = at+ChunkBytes, i+1 {
 		shake := sha3.NewSHAKE256()
 		_, _ = fmt.Fprintf(shake, "%s:%d", f.ContentSeed, i)

@@ -20,11 +20,31 @@ const (
 
 // Stored returns a file as it lies in the archive.
 func (a *Archive) Stored(f *File) []byte {
-	content, d := f.Content(0, f.Size), a.describe(f)
-	if d == nil {
-		return content
+	b := make([]byte, a.StoredSize(f))
+	a.ReadStored(f, b, 0)
+	return b
+}
+
+// ReadStored fills b with that from an offset, as far as it goes, and returns how far.
+func (a *Archive) ReadStored(f *File, b []byte, offset int64) (n int) {
+	type part struct {
+		bytes   []byte
+		content Range // in their place
 	}
-	return slices.Concat(d.header, content[headerBytes:], content[:headerBytes], d.tail)
+	parts := []part{{content: Range{0, f.Size}}}
+	if d := a.describe(f); d != nil {
+		parts = []part{{bytes: d.header}, {content: Range{headerBytes, f.Size - headerBytes}}, {content: Range{0, headerBytes}}, {bytes: d.tail}}
+	}
+	for _, p := range parts {
+		length := int64(len(p.bytes)) + p.content.Length
+		if want := min(length-offset, int64(len(b)-n)); want > 0 && p.bytes != nil {
+			n += copy(b[n:], p.bytes[offset:])
+		} else if want > 0 {
+			n += copy(b[n:], f.Content(p.content.Offset+offset, want))
+		}
+		offset = max(0, offset-length)
+	}
+	return n
 }
 
 // StoredSize is the length of that.

@@ -42,8 +42,8 @@ type Census struct {
 }
 
 type queue struct {
-	jobs int
-	warm map[string]int // by region
+	jobs, warmSomewhere int
+	warm                map[string]int // by region
 }
 
 // Free adds what a pilot has free.
@@ -62,7 +62,7 @@ func (c *Census) Queued(n int, needs Room, warmIn []string) {
 		c.queues[needs] = &queue{warm: map[string]int{}}
 	}
 	q := c.queues[needs]
-	q.jobs += n
+	q.jobs, q.warmSomewhere = q.jobs+n, q.warmSomewhere+n*min(len(warmIn), 1)
 	for _, region := range warmIn {
 		q.warm[region] += n
 	}
@@ -80,11 +80,11 @@ func (s *Sheet) Idle(c *Census, miss func(region string) Use, during scenario.Sp
 		for _, needs := range shapes {
 			q := c.queues[needs]
 			for i := 0; i < len(c.rooms) && q.jobs > 0; i++ {
-				for q.jobs > 0 && c.rooms[i].holds(needs) && (anywhere || q.warm[c.regions[i]] > 0) {
+				for q.jobs > 0 && c.rooms[i].holds(needs) && (anywhere || min(q.warm[c.regions[i]], q.warmSomewhere) > 0) {
 					c.rooms[i] = c.rooms[i].Take(1, needs)
 					filled[c.regions[i]] += needs.Cores
 					q.warm[c.regions[i]]--
-					q.jobs--
+					q.jobs, q.warmSomewhere = q.jobs-1, q.warmSomewhere-1
 				}
 			}
 		}

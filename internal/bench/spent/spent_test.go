@@ -9,7 +9,7 @@ import (
 
 // night has a bound of 100 s, one task of three jobs of 10 s, and ten pilots.
 func night() *scenario.Scenario {
-	s := &scenario.Scenario{Bounds: scenario.Bounds{FinishS: 100}, Topology: scenario.Topology{CheckpointIntervalS: 5}}
+	s := &scenario.Scenario{Bounds: scenario.Bounds{FinishS: 100}, Topology: scenario.Topology{CheckpointIntervalS: 5, LimitS: 1000}}
 	for _, name := range "abcdefghij" {
 		s.Pilots = append(s.Pilots, scenario.Pilot{Name: string(name), Slots: 1, OnlineAtStart: true})
 	}
