@@ -290,6 +290,8 @@ func (w *world) prepare(a *attempt) (wait float64, goesOn bool) {
 		j.saved, j.savedLag, j.savedIn = 0, 0, ""
 		a.from = a.steps.begin(int(j.id.Piece))
 		a.done, a.until = a.from, a.from
+		a.pace = w.startingPace(a) // it has more steps to start
+		a.fullPace = a.pace
 	}
 	if j.GPUs > 0 {
 		w.repace(a.pilot)
