@@ -82,6 +82,15 @@ func (w *world) pauseS(j *job) float64 {
 	return w.realBytes(float64(j.AutoSave.MemoryBytes)) / pauseBytesPerS * w.second()
 }
 
+// packS is the time to find and pack so many changed bytes of an image.
+func (w *world) packS(j *job, bytes float64) float64 {
+	if !j.imaged {
+		return 0
+	}
+	changed := bytes / max(float64(j.AutoSave.PackedBytes), 1)
+	return w.realBytes(float64(j.AutoSave.MemoryBytes)) * (1/scanBytesPerS + changed/packBytesPerS) * w.second()
+}
+
 // imageEveryS asks the pilot's own rule.
 func (w *world) imageEveryS(a *attempt) float64 {
 	real := func(s float64) time.Duration { return api.Duration(s / w.second()) }
@@ -156,12 +165,12 @@ func (w *world) lastSaves(p *pilot) (sizes []float64) {
 }
 
 // storedInTime reports whether the site's link carries a's last save within its notice. It shares the link with what is already
-// leaving, and with the last saves of all the machines whose notices overlap its own, as if they came at once.
+// leaving, and with the last saves of all the machines whose notices overlap its own, as if they came at once. Each crosses it once.
+// The model leaves out that caches take the smallest first, which only helps.
 func (w *world) storedInTime(a *attempt, bytes float64) bool {
 	left, s := 0.9*w.NoticeS, a.pilot.site
 	if j := a.job.job; j.imaged {
-		memory := w.realBytes(float64(j.AutoSave.MemoryBytes))
-		left -= w.pauseS(j) + (memory/scanBytesPerS+memory*bytes/max(float64(j.AutoSave.PackedBytes), 1)/packBytesPerS)*w.second()
+		left -= w.pauseS(j) + w.packS(j, bytes)
 	}
 	if s.out == nil {
 		return left > 0
@@ -176,7 +185,7 @@ func (w *world) storedInTime(a *attempt, bytes float64) bool {
 			n.sizes = w.lastSaves(n.pilot)
 		}
 		for _, size := range n.sizes {
-			ahead += saveCopies * min(size, bytes)
+			ahead += min(size, bytes)
 		}
 	}
 	return max(ahead, bytes)+bytes*float64(max(s.out.live-s.leaving, 0)) <= s.out.rate*left

@@ -46,9 +46,13 @@ func (w *world) keepSaving(a *attempt) {
 			return
 		}
 		if reached := a.reached(w.now); a.saving == nil && reached > max(a.stored, a.from) {
-			bytes, began := w.nextSaveBytes(a), w.now
+			bytes := w.nextSaveBytes(a)
+			takesS := w.packS(a.job.job, bytes)
+			if out := a.pilot.site.out; out != nil { // the clock's step is too coarse to time it by
+				takesS += bytes * float64(out.live+saveCopies) / out.rate
+			}
 			a.saving = w.sendSave(a, bytes, func() {
-				a.saving, a.stored, a.lastSaveBytes, a.lastSaveS = nil, reached, bytes, w.now-began
+				a.saving, a.stored, a.lastSaveBytes, a.lastSaveS = nil, reached, bytes, takesS
 				if a.job.imaged {
 					w.images.Stored, a.job.savedOn = w.images.Stored+1, a.pilot.class()
 				}
@@ -79,7 +83,9 @@ func (w *world) saveOnLeaving(a *attempt, reclaimed bool) bool {
 	}
 	bytes, s := w.nextSaveBytes(a), a.pilot.site
 	inTime := !reclaimed || w.storedInTime(a, bytes)
-	s.leaving++
+	if s.leaving++; reclaimed {
+		bytes /= saveCopies
+	}
 	w.sendSave(a, bytes, func() { s.leaving-- })
 	return inTime
 }

@@ -140,7 +140,7 @@ func (r *region) plant(id *api.AttemptID, serial uint64, on ...*testCache) {
 	p := state(id, serial).Parcel(r.t)
 	for _, c := range on {
 		req := liveness.Request{Address: c.Address, Path: Version{id.Attempt, serial, p.Hash}.path(id) + "?", Token: r.capability(id)}
-		r.check(r.answered(func() error { return r.client.send(r.t.Context(), r.client.caches, req, p) }))
+		r.check(r.answered(func() error { _, err := r.client.send(r.t.Context(), r.client.caches, req, p); return err }))
 	}
 }
 

@@ -104,6 +104,9 @@ func (v Version) path(id *api.AttemptID) string {
 
 // Client is safe for concurrent use. Share one, since it remembers which caches are down.
 type Client struct {
+	// Notice, if set before the first save, is closed when the machine has had notice.
+	Notice <-chan struct{}
+
 	caches    *liveness.Client
 	stores    *liveness.Client
 	region    string

@@ -27,24 +27,22 @@ type overlap struct {
 	Has  []bool  `json:"has"`
 }
 
-// send puts p where req says. Its path ends in a query, which may be empty.
-func (c *Client) send(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel) error {
-	patience := c.patience()
+// send puts p where req says, and returns the server's answer. Its path ends in a query, which may be empty.
+func (c *Client) send(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel) ([]byte, error) {
 	if p.Size >= leastDelta && len(p.Files) > 1 {
-		if err := sendDelta(ctx, via, req, p, patience); liveness.Status(err) == 0 {
-			return err
+		if answer, err := sendDelta(ctx, via, req, p, c.patience()); liveness.Status(err) == 0 {
+			return answer, err
 		} // a refusal: the cache has no earlier save, or has just lost it
 	}
 	return c.sendWhole(ctx, via, req, p)
 }
 
-func (c *Client) sendWhole(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel) error {
+func (c *Client) sendWhole(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel) ([]byte, error) {
 	req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
-	_, err := via.Fetch(ctx, req, c.patience())
-	return err
+	return via.Fetch(ctx, req, c.patience())
 }
 
-func sendDelta(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel, patience time.Duration) error {
+func sendDelta(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel, patience time.Duration) ([]byte, error) {
 	req.Method, req.Body, req.Size = http.MethodPost, io.NopCloser(bytes.NewReader(p.Head())), int64(len(p.Head()))
 	text, err := via.Fetch(ctx, req, patience)
 	var o overlap
@@ -52,13 +50,12 @@ func sendDelta(ctx context.Context, via *liveness.Client, req liveness.Request, 
 		err = json.Unmarshal(text, &o)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	base, _ := json.Marshal(o.Base) // cannot fail
 	req.Method, req.Path = http.MethodPut, req.Path+"&base="+url.QueryEscape(string(base))
 	req.Body, req.Size = p.OpenWithout(o.Has)
-	_, err = via.Fetch(ctx, req, patience)
-	return err
+	return via.Fetch(ctx, req, patience)
 }
 
 // base is an earlier save, open for reading.

@@ -51,7 +51,8 @@ func (c *Client) PutPart(ctx context.Context, capability string, id *api.Attempt
 	}
 	path := partPath(id, id.GetPiece(), id.GetAttempt(), p.Hash)
 	stored, failed := c.replicate(ctx, c.caches, caches, n, func(ctx context.Context, address string, _ bool) error {
-		return c.sendWhole(ctx, c.caches, liveness.Request{Address: address, Path: path, Token: capability}, p)
+		_, err := c.sendWhole(ctx, c.caches, liveness.Request{Address: address, Path: path, Token: capability}, p)
+		return err
 	})
 	if stored {
 		return nil

@@ -34,30 +34,43 @@ type delivery struct {
 // is late goes on in the background, where it fails harmlessly if the files change.
 func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
 	var holder atomic.Value // the address of a server that has it
-	saveTo := func(via *liveness.Client, servers []*api.Node) (stored bool, failed []*delivery) {
+	var passed atomic.Bool  // that will make the second copy
+	saveTo := func(via *liveness.Client, servers []*api.Node, copies int, last bool) (stored bool, failed []*delivery) {
+		spare := holder.Load() != nil
 		return c.replicate(ctx, via, servers, copies, func(ctx context.Context, address string, first bool) error {
 			req := liveness.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
-			if first { // a cache is to send it out of the region too
+			if first && !spare { // a cache is to send it out of the region too
 				req.Path += offsiteParameter
+			}
+			if last {
+				req.Path += "&" + lastParameter
 			}
 			if via == c.stores {
 				c.noteStray(id, server{via, address})
 			}
-			err := c.send(ctx, via, req, p)
+			answer, err := c.send(ctx, via, req, p)
 			if err == nil {
 				holder.Store(address)
+				passed.Store(string(answer) == passedOn)
 			}
 			return err
 		})
 	}
-	stored, failed := saveTo(c.caches, c.targets(id))
+	caches, atOnce := c.targets(id), copies
+	if c.leaving() && p.Size > smallBytes {
+		atOnce = 1
+	}
+	stored, failed := saveTo(c.caches, caches, atOnce, atOnce < copies)
+	if stored && atOnce < copies && !passed.Load() {
+		saveTo(c.caches, slices.DeleteFunc(caches, func(n *api.Node) bool { return n.GetAddress() == holder.Load() }), copies-atOnce, false)
+	}
 	if stored && slices.ContainsFunc(failed, func(d *delivery) bool { return d.first }) {
 		// The best cache may refuse every save, as a full one does. If this fails too, the next save asks again.
 		_, _ = c.caches.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: holder.Load().(string), Path: jobPath(id), Token: capability}, c.patience())
 	}
 	if !stored && ctx.Err() == nil {
 		var more []*delivery
-		stored, more = saveTo(c.stores, c.willing(c.stores, jobPath(id), placement.AtCentre(c.directory())))
+		stored, more = saveTo(c.stores, c.willing(c.stores, jobPath(id), placement.AtCentre(c.directory())), copies, false)
 		failed = append(failed, more...)
 	}
 	if stored {

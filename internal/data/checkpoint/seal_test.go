@@ -45,7 +45,7 @@ func TestACacheCannotHandAJobAFalseSave(t *testing.T) {
 			r := newRegion(t, 2)
 			for i, p := range []*parcel.Parcel{seal(key, id, true1), forged} {
 				req := liveness.Request{Address: r.keeper(0, i).Address, Path: Version{2, uint64(i + 1), p.Hash}.path(id) + "?", Token: r.capability(id)}
-				r.check(r.answered(func() error { return r.client.send(t.Context(), r.client.caches, req, p) }))
+				r.check(r.answered(func() error { _, err := r.client.send(t.Context(), r.client.caches, req, p); return err }))
 			}
 			dir, resume := t.TempDir(), []*api.Resume{{Attempt: 2, Caches: r.all(), SealedWith: key}}
 			loaded, err := r.client.Load(t.Context(), r.capability(id), attempt(0, 3), resume, dir)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"slices"
@@ -49,8 +50,10 @@ type service struct {
 	refusal     atomic.Pointer[error] // why its drain has not ended
 	saveDir     *saveDir
 	parts       *saveDir
-	loadsOf     []*saveDir    // where a job's saves are looked for
-	offsite     func(job)     // is told of a save that is to be copied out of the region
+	loadsOf     []*saveDir // where a job's saves are looked for
+	offsite     func(job)  // is told of a save that is to be copied out of the region
+	gates       gates
+	lone        sync.Map      // the jobs whose second copies are this cache's to make
 	opened      chan struct{} // closed once the saveDirs may be used
 }
 
@@ -245,12 +248,20 @@ func (s *service) save(w http.ResponseWriter, r *http.Request, j job, attempt ui
 		return
 	}
 	heart := liveness.Beat(w, liveness.Patience(s.node.Directory().Lease()))
+	if isLargeAndLast(r) {
+		defer s.awaitTurn(r, heart)()
+	}
 	err := s.receive(r, heart, j, v)
-	heart.Stop()
-	if err != nil {
+	if heart.Stop(); err != nil {
 		refuse(w, err)
-	} else if r.URL.Query().Has(offsiteParameter) {
+		return
+	}
+	if r.URL.Query().Has(offsiteParameter) {
 		s.offsite(j)
+	}
+	if isLargeAndLast(r) {
+		s.lone.Store(j, true)
+		_, _ = io.WriteString(w, passedOn) // fails only if the caller has gone
 	}
 }
 

@@ -193,6 +193,7 @@ func (p *Pilot) Run(ctx context.Context) error {
 	defer data.close()
 	data.caches.Site = p.uplink.site
 	p.caches, p.stores, p.checkpoints = data.caches, data.stores, data.checkpoints
+	p.checkpoints.Notice = p.notice.given
 	site, _ := auth.Peek(p.cfg.Invitation.GetToken()) // the grid has just accepted it
 	p.outbox = storeclient.NewOutbox(p.stores, site.GetName(), p.notice.came)
 	if err := p.watchHealth(ctx); err != nil {
