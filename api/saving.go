@@ -25,7 +25,7 @@ func SavingOf(attempts []*Attempt) (s Saving) {
 		if u == nil {
 			continue
 		}
-		s.Saves, s.Declined = s.Saves+u.GetSaves(), u.GetDeclined()
+		s.Saves, s.Declined = s.Saves+u.OwnSaves(), u.GetDeclined()
 		s.Images = s.Images || strings.HasPrefix(u.GetSaveNeeds(), ClassTag) || u.GetRefused()+u.GetDeclined() != ""
 		if u.GetRefused() != "" {
 			s.Refusals = append(s.Refusals, fmt.Sprintf("attempt %d: %s", a.GetId().GetAttempt(), u.GetRefused()))
@@ -34,4 +34,12 @@ func SavingOf(attempts []*Attempt) (s Saving) {
 		}
 	}
 	return s
+}
+
+// OwnSaves leaves out the save that an attempt loaded, and stored again.
+func (u *Usage) OwnSaves() uint32 {
+	if u.GetResumedS() > 0 || u.GetRefused() != "" {
+		return max(u.GetSaves(), 1) - 1
+	}
+	return u.GetSaves()
 }

@@ -15,7 +15,7 @@ func tellSaves(a *api.Attempt, where string, lines *account) {
 		lines.say("%s went on from a save of %s of work", where, human(u.GetResumedS()))
 	}
 	if u.GetSaveSerial() > 0 && u.GetSaveNeeds() != "" {
-		lines.say("%s stored %d saves, the last with %s of work in %s", where, u.GetSaves(), human(u.GetSavedS()), units.Size(u.GetSaveBytes()).Human())
+		lines.say("%s ended with save %d, which has %s of work in %s", where, max(u.OwnSaves(), 1), human(u.GetSavedS()), units.Size(u.GetSaveBytes()).Human())
 	}
 	if u.GetDeclined() != "" {
 		lines.say("%s could not save the program: %s", where, u.GetDeclined())
