@@ -34,6 +34,7 @@ type returner struct {
 	stores     *storeclient.Client
 	turns      chan struct{} // has a token for each output under way
 	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
+	spare      sync.Map      // by api.AttemptKey: the reports, as they were, of those that are stored and not yet settled
 	headway    headway
 	working    sync.WaitGroup
 	discarding turn.Lock
@@ -108,7 +109,7 @@ func (rt *returner) tell(ctx context.Context, due []*api.Sighting, anyway bool) 
 				if verdict == api.ReturnResponse_VERDICT_SETTLED {
 					rt.settle(ctx, due[i])
 				}
-				rt.follow(ctx, due[i].GetReport(), verdict == api.ReturnResponse_VERDICT_CARRY)
+				rt.follow(ctx, due[i].GetReport(), verdict == api.ReturnResponse_VERDICT_CARRY && rt.ledger.Parked(due[i].GetReport().GetId()))
 			}
 		})
 		due = due[n:]
@@ -139,17 +140,23 @@ func (rt *returner) follow(ctx context.Context, report *api.Report, carry bool) 
 		if err != nil {
 			rt.node.Log.Warn("a parked output cannot be stored, so its job runs again", "attempt", report.GetId(), "err", err)
 		}
+		rt.spare.Store(key, report)
 		rt.change(func() { rt.ledger.Carried(report.GetId(), stored) })
 		signal(rt.toReturn)
-		rt.discard(ctx, report)
 	})
 }
 
-// settle leaves any other parked output than a handout's to expire, since a later attempt may have filed a part beside it.
+// settle frees an output's copy on the caches only now, since until the leader has heard that it is stored, it may ask another relay to carry it.
+// Of those that were never carried, any but a handout's is left to expire, since a later attempt may have filed a part beside it.
 func (rt *returner) settle(ctx context.Context, s *api.Sighting) {
-	if rt.ledger.Settle(s); s.GetReport().GetParked() != nil && s.GetReport().GetId().GetHandout() != 0 {
-		rt.working.Go(func() { rt.discard(ctx, s.GetReport()) })
+	rt.ledger.Settle(s)
+	report := s.GetReport()
+	if parked, carried := rt.spare.LoadAndDelete(report.GetId().Key()); carried {
+		report = parked.(*api.Report)
+	} else if report.GetParked() == nil || report.GetId().GetHandout() == 0 {
+		return
 	}
+	rt.working.Go(func() { rt.discard(ctx, report) })
 }
 
 // discard frees a parked output's room for the next cut, during which the caches could not ask whether it is still wanted.

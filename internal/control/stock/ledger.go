@@ -351,13 +351,18 @@ func (l *Ledger) Settle(settled *api.Sighting) {
 	}
 }
 
+// Parked reports whether an attempt's output has yet to be carried. A leader's answer cannot say, since it may be to an older sighting.
+func (l *Ledger) Parked(id *api.AttemptID) bool {
+	s := l.find(id)
+	return s != nil && s.GetReport().GetParked() != nil
+}
+
 // Carried replaces the report of a parked output: it is now stored, or with nil is lost.
 func (l *Ledger) Carried(id *api.AttemptID, stored *api.Stored) {
-	s := l.find(id)
-	if s == nil {
+	if !l.Parked(id) {
 		return
 	}
-	carried := proto.CloneOf(s.Sighting)
+	carried := proto.CloneOf(l.find(id).Sighting)
 	r := carried.GetReport()
 	if r.Parked, r.Stored = nil, stored; stored == nil {
 		r.Outcome, r.Cause, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, api.Cause_CAUSE_GRID, "its output could not be taken from the caches to the stores"
