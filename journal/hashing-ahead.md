@@ -32,3 +32,5 @@ Each copy is read once more than it would have been, and one that no job ever wa
 - Copies that differ are logged, and not set aside. A mirror that is still catching up would otherwise fail jobs for five leases after it had.
 
 A version means the bytes of its first read, and that now comes sooner. A mirrored file that is replaced after it was added must be added again, as small datasets' files already had to be.
+
+Origins have since taken this over, for every file, and [keep the trees](trees-by-day.md). The leader still has latecomers' copies compared.

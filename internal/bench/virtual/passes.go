@@ -180,7 +180,7 @@ func (w *world) reserve(r *reader, size float64) bool {
 	return true
 }
 
-// ranges takes up to so many bytes of a transfer for sending, and returns how many it got. The archive gives whole leaves of the file's tree.
+// ranges takes up to so many bytes of a transfer for sending, and returns how many it got.
 func (w *world) ranges(r *reader, t *transfer, bytes float64) float64 {
 	if r == nil || bytes == 0 {
 		return bytes
@@ -190,11 +190,9 @@ func (w *world) ranges(r *reader, t *transfer, bytes float64) float64 {
 		c.used, c.unsent, r.spool = w.now, c.unsent-bytes, append(slices.Delete(r.spool, i, i+1), c)
 		return bytes
 	}
-	f := &w.files[t.file]
-	excess := (w.blocks*content.LeafSize/content.BlockSize).part(f, t.columns) / w.blocks.part(f, t.columns)
-	read := min(bytes*excess, r.left)
-	r.left, w.meter.Ranges = r.left-read, w.meter.Ranges+read
-	return min(bytes, read/excess*(1+1e-12))
+	bytes = min(bytes, r.left)
+	r.left, w.meter.Ranges = r.left-bytes, w.meter.Ranges+bytes
+	return bytes
 }
 
 // runPasses gives them what the ranges have left of this step, and then fills the turns that the gauge allows.

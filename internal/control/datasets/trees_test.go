@@ -102,7 +102,7 @@ func (m *mirrored) sample(when string) {
 			m.Errorf("%s, %s gave %q: %s", when, name, got, said)
 		}
 	}
-	if read := m.read.Load() - before; read > 2*files*content.LeafSize { // a block that failed a damaged tree is read again
+	if read := m.read.Load() - before; read > 2*files*content.BlockSize { // a block that failed a damaged tree is read again
 		m.Errorf("%s, %d bytes of each of %d files cost the archive %d", when, length, files, read)
 	}
 }

@@ -148,7 +148,7 @@ func (s *Sender) Send(tree *Tree, data io.Reader) error {
 				return err
 			}
 			b := Block{index, proof, read[(index-i)*BlockSize:][:BlockLen(tree.Size, index)]}
-			if err := v.verifyLeaf(b, Hash(p.node(0, index))); err != nil {
+			if err := v.Verify(b); err != nil {
 				return err
 			} else if err := s.Block(b); err != nil {
 				return err

@@ -9,17 +9,13 @@ import (
 )
 
 // A stored tree is its format's magic, the file's size, its hash, and then some levels of nodes, from the lowest up. Blocks are level 0.
-// The levels in between are worked out for each read, a page at a time, and those below the lowest from the file's bytes.
-// So the lowest level sets both the tree's size and how much more than was asked for must be read. See journal/trees-by-day.md.
+// The levels in between are worked out for each read, a page at a time. With the blocks' own nodes stored, a tree takes 0.2% of its
+// file's size, and no byte is read that was not asked for. Higher levels alone cost column reads dearly: see journal/trees-by-day.md.
 const (
 	magicLen   = 8
 	treeHeader = magicLen + 8 + hashSize
 	// A page is the 64 stored nodes below one that is pageLevels higher.
 	pageLevels = 6
-
-	lowestLevel = 1
-	// LeafSize is the unit in which a file is read to prove its blocks. A tree takes a thousandth of the file's size.
-	LeafSize = BlockSize << lowestLevel
 )
 
 type treeFormat struct {
@@ -27,9 +23,9 @@ type treeFormat struct {
 	lowest, every int // the levels that are stored
 }
 
-func currentFormat() treeFormat { return treeFormat{"tesstre2", lowestLevel, pageLevels} }
+func currentFormat() treeFormat { return treeFormat{"tesstre2", 0, pageLevels} }
 
-// format08 is that of release 0.8, whose origins kept trees too.
+// format08 is that of release 0.8, whose origins kept trees too. The nodes below their lowest level come from the file's bytes.
 func format08() treeFormat { return treeFormat{"tesstre1", wideLevels, 1} }
 
 // width is the number of nodes on a level.
@@ -62,16 +58,15 @@ func BuildTree(r io.Reader, size int64) (*Tree, error) {
 	}
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
-	var lowest, scratch []byte // the first grows with what was read, so a wrong size cannot claim memory
+	var leaves []byte // it grows with what was read, so a wrong size cannot claim memory
 	for i := int64(0); i < width(size, 0); i += BatchBlocks {
 		data := buf[:Bytes(size, i, i+BatchBlocks)]
 		if _, err := io.ReadFull(r, data); err != nil {
 			return nil, fmt.Errorf("read block %d of a file of %d bytes: %w", i, size, unexpectedEOF(err))
 		}
-		scratch = appendLeaves(scratch[:0], size, i, data)
-		lowest = appendParents(lowest, scratch, size, 0)
+		leaves = appendLeaves(leaves, size, i, data)
 	}
-	return currentFormat().grow(size, lowest), nil
+	return currentFormat().grow(size, leaves), nil
 }
 
 // appendLeaves appends the nodes of the blocks in data, of which the first has the given index.
@@ -178,8 +173,11 @@ type prover struct {
 	}
 }
 
-// hash takes the bytes of some whole nodes of the lowest stored level, whose blocks are to be proved next.
+// hash takes the bytes of some whole nodes of the lowest stored level, whose blocks are to be proved next, and works out any levels below that.
 func (p *prover) hash(index int64, data []byte) {
+	if p.format.lowest == 0 {
+		return
+	}
 	p.levels[0].first, p.levels[0].nodes = index, appendLeaves(p.levels[0].nodes[:0], p.Size, index, data)
 	p.climb(0, p.format.lowest)
 }

@@ -96,7 +96,7 @@ func (t *trees) hasRoom(file *api.File) bool {
 	if unix.Statfs(t.dir, &disk) != nil {
 		return false
 	} else if int64(disk.Bavail)*disk.Bsize < reserved+content.TreeLen(file.GetSize()) {
-		_ = t.trouble.note(fmt.Errorf("has no room in %s to make more trees ahead of need: they take a thousandth of the archive's size", t.dir))
+		_ = t.trouble.note(fmt.Errorf("has no room in %s to make more trees ahead of need: they take 0.2%% of the files' size", t.dir))
 		return false
 	}
 	return true

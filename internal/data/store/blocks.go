@@ -15,8 +15,8 @@ import (
 	"example.org/tess/internal/data/store/packs"
 )
 
-// Trees take a thousandth of their files, so this covers 250 GB of members in use at once.
-const treeMemory = 256 << 20
+// Trees take 0.2% of their files, so this covers 250 GB of members in use at once.
+const treeMemory = 512 << 20
 
 // member is a file of an object, ready to be served in blocks.
 type member struct {
