@@ -62,7 +62,7 @@ A count of bytes would have let a trickle hold the cache for ever. Caches of 0.8
 |---|---|
 | 8,000 slots, seeds 1 and 2, with no saves of memory: before; after | 3.67; 2.06 |
 | 8,000 slots, with saves, and datasets that are added as the night begins, seeds 1 to 3 | 2.51, which is all but the trees by day |
-| The same, with datasets that are a day old, seeds 1 to 6 | 1.56, and with free archives 1.68 ± 0.11. Both have 90% done at 1.09. |
+| The same, with datasets that are a day old, seeds 1 to 6 | 1.56, and with free archives 1.68. The difference is within its error of 0.11, and both have 90% done at 1.09. |
 | 1,000 slots, on a later planner, with datasets of 0, 6 and 24 hours | 2.35 and 1.77 on 8 seeds; 1.47 on 40, and 1.46 with free archives, less one night that did not finish |
 
 Those ran with leaves of 32 KiB. With 16, a limited archive and a free one gave the same nights at 100 slots.
@@ -88,6 +88,6 @@ A pass costs about 1.2 CPU seconds a GB before any TLS, and sending costs 1.8. S
 
 ## What stands in the way
 
-- **An origin sends about 70 Gb/s with 16 cores, and the aim is 100.** `tessbench cache cost` gave 1.8 CPU seconds a GB on a busy machine, both before and after. Reading, BLAKE3, AES and the socket are about 1.1 of that, by the profile. The rest is four copies, in our frames, HTTP/2, TLS and the gathering of records, and hand-overs between goroutines.
+- **An origin sends about 70 Gb/s with 16 cores, and the aim is 100.** `tessbench cache cost` gave 1.8 CPU seconds a GB on a busy machine, both before and after. Reading, BLAKE3, AES and the socket are about half of that, by the profile. The rest is four copies, in our frames, HTTP/2, TLS and the gathering of records, and hand-overs between goroutines.
 - **A read of 40 kB costs 0.4 ms,** spread evenly over HTTP/2, the token, two opens and the proof. Only a request for many ranges would cut that.
-- **A night whose data all arrives as it begins takes 2.3, where reading it once needs 1.75.** Day work then fills the archive, but leaves no copy, so 11 of 19 GB were read again. Without day work 3.6 GB were, the archive idled, and the night was as long (2.28). The planner would have to order a file as its pass ends, and it is not told of passes.
+- **A night whose data all arrives as it begins takes 2.3, where reading it once needs 1.75.** On the one seed that I looked into, day work then fills the archive, but leaves no copy, so 11 of 19 GB were read again. Without day work 3.6 GB were, the archive idled, and the night was as long (2.28). The planner would have to order a file as its pass ends, and it is not told of passes.
