@@ -98,4 +98,4 @@ What this one does not: a thief who also has a store reads the log from its disk
 A capability counts for whoever has it. A user's is for a whole task and a day, so a store that is asked for one output can read that task's others. One for each object would cost the leader 3 µs and about 300 bytes
 for every job that is listed, and a store would still be shown those that it is wrongly asked for. Ending it takes a key in each client, which `curl` and 0.8's clients do not have.
 
-A cache or store can hand another a save of any job, and a job that resumes believes it. The cure is for pilots to seal their saves with a key from the binding. That changes the format of saves, and was not built.
+A cache or store can hand another a save of any job, and a job that resumes believes it. The cure is for pilots to seal their saves with a key from the binding. [That has since been built](saves-once.md#seals).
