@@ -174,7 +174,6 @@ func (s *Grid) startFlows(v *Run) {
 	for f, bytes := range s.flowsOf(v.Job) {
 		v.bytes[f] = float32(bytes)
 	}
-	v.bytes[balance.Read] *= 1 - v.Job.spared
 	if j := v.Job; j.IsPiece() { // its part leaves only for its job's home, which is counted for the whole output
 		if j.Task.homes.byJob[j.ID.Job] == v.Pilot.Shape.Region {
 			v.bytes[balance.Written] = 0

@@ -100,7 +100,7 @@ type Job struct {
 	WasAside         bool // for a region that is away
 	placement
 
-	keeping
+	Shared bool // others were waiting to read its inputs when it started
 	RanIn  *Region
 	Lacked int64 // bytes, there, when it started
 	Passes bool  // it runs where its inputs cannot be kept

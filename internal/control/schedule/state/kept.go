@@ -16,12 +16,6 @@ type kept struct {
 	after   int64 // so many bytes were sent to the pilot before them
 }
 
-// keeping is what a job that has started has to do with its pilot's other jobs.
-type keeping struct {
-	Shared bool    // others were waiting to read its inputs
-	spared float32 // the part of them that the pilot is thought to have had
-}
-
 // compared is how many of a pilot's jobs, a job's inputs and a file's readers are looked at.
 const compared = 16
 
@@ -31,7 +25,7 @@ func (s *Grid) Remember(p *Pilot, j *Job) {
 		return
 	}
 	k, spared := kept{slices.Clone(j.compared()), j.Columns, !s.streamsOn(j, p), p.sent}, s.Spared(p, j)
-	j.spared, j.Shared = float32(spared), slices.ContainsFunc(k.inputs, func(in Input) bool { return len(in.File.Readers) > 1 })
+	j.Shared = slices.ContainsFunc(k.inputs, func(in Input) bool { return len(in.File.Readers) > 1 })
 	if k.copied {
 		p.sent += int64((1 - spared) * float64(j.Bytes))
 	} else if j.Shared {
