@@ -6,6 +6,9 @@
 
 **Cause.** Since the fix of [207](207-damaged-software-commits.md), a save leaves the machine only once the software has been read again. That outlasts a notice of 2 s.
 
-**Still open.** The read cannot start sooner, since it must follow the program's last one, and no other machine can make it. A save that is sent without it may hold work from damaged bytes, and nothing could tell later. So the job goes on from its save before. Reading only the files that a run has used would shorten the wait, but the pilot has no sure record of them.
+**Why it stayed open.** The read cannot start sooner, since it must follow the program's last one, and no other machine can make it. A save that is sent without it may hold work from damaged bytes, and nothing could tell later.
 
-**Test.** `job.TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead`, an expected failure.
+**Fix.** The pilot [checks only what the run has used](../checking-what-was-used.md), and reads none of that while its pages have stayed in memory. That is about 50 ms for ROOT.
+A job with an image, or one that is untraced or was resumed from an image of its processes, still has all its software checked.
+
+**Test.** `job.TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead`.

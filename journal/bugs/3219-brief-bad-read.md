@@ -35,3 +35,8 @@ It would also not end the bug, since a site need not allow FUSE.
 
 Two other ways were looked at. fs-verity has the kernel check each page that it reads, but the site's kernel and file system must have it, and this machine's kernel does not, so I could not try it.
 A mapping that the pilot leaves untouched shows whether any page has left memory and come back, which `mincore` misses (a model reviewer's trial). That proves a run sound when it is whole. When it is not, it has the flaw of the first attempt: an input larger than memory could never commit.
+
+**With witnesses, later in 0.9.** [They were built](../checking-what-was-used.md), and a run whose witnesses were whole from its start is now sound by proof. `O_DIRECT` [is closed](5220-reads-past-the-cache.md) for traced runs.
+Each entry of the software is also checked about a second after its first use, while a wrong page is still in memory, and not only hours later.
+The bug is left for a page that comes wrong from the device and is evicted again before the next check, and a loop device still shows it. A broken witness cannot tell that from a page which only left.
+To discard such runs would discard most long ones on a machine that streams data through its memory. To lock the pages needs a limit that sites do not give.
