@@ -60,7 +60,7 @@ A second set of runs, with `0e72ae11`, took the witnesses away by a limit on add
 | `import uproot` | 0.115 (0.112 to 0.125) | 0.049 (0.048 to 0.058) |
 | `import ROOT` | 0.38 (0.38 to 0.39) | 0.098 (0.082 to 0.101) |
 
-What is left for ROOT is a third each of `lstat`, of the page table of 1 GB, and of small files and bookkeeping. Half of it is the early check that [narrows a wrong answer](bugs/3219-brief-bad-read.md).
+What is left for ROOT is a third each of `lstat`, of the page table of 1 GB, and of small files and bookkeeping. All is checked twice, once for the early check that [narrows a wrong answer](bugs/3219-brief-bad-read.md).
 Listing cost ROOT's tracer 0.14 s in a profile, before it learned to skip the way to the software's folder. It is now lost in the noise: 3.4 s (3.3 to 3.6).
 A program's first use of a file costs the pilot one read, as does its first after a page has left memory.
 
@@ -117,4 +117,4 @@ A pilot ran on ext4 or XFS on a loop device, whose image was changed under a wai
 | the cache is right; the program reads with `O_DIRECT`, or clones with `cp` or `copy_file_range` | [Wrong](bugs/5220-reads-past-the-cache.md) | Right, in one run |
 | the cache is right; it maps the file | Not run | Right, in one run |
 | the page is evicted, from a witness too, whether or not the device then heals | Not run | Right, in two runs |
-| the page is evicted and read, the device heals, and the page is evicted again at once | Wrong | Right for an input's reads. [Still wrong](bugs/3219-brief-bad-read.md) for a map, and for software. |
+| the page is evicted and read, the device heals, and the page is evicted again at once | As now | Right for an input's reads. [Still wrong](bugs/3219-brief-bad-read.md) for a map, and for software. |

@@ -39,4 +39,4 @@ A mapping that the pilot leaves untouched shows whether any page has left memory
 **With witnesses, later in 0.9.** [They were built](../checking-what-was-used.md), and a run whose witnesses were whole from its start is now sound by proof. `O_DIRECT` [is closed](5220-reads-past-the-cache.md) for traced runs.
 Each entry of the software is also checked about a second after its first use, while a wrong page is still in memory, and not only hours later.
 The bug is left for a page that comes wrong from the device and is evicted again before the next check, and a loop device still shows it. A broken witness cannot tell that from a page which only left.
-To discard such runs would discard most long ones on a machine that streams data through its memory. To lock the pages needs a limit that sites do not give.
+To discard such runs would, I expect, discard most long ones on a machine that streams data through its memory; I did not measure how many. To lock the pages needs a limit that sites do not give.

@@ -35,6 +35,22 @@ func patiently(t *testing.T, c *Sandbox, cmd Command) Result {
 	return result
 }
 
+func TestTheCallerHearsWhileAProgramHoldsHalfOfItsMemory(t *testing.T) {
+	bothModes(t, func(t *testing.T, c *Sandbox) {
+		var heard []string
+		cmd := python(t, `held = b"x" * 150_000_000
+while not os.path.exists("go"): time.sleep(0.01)
+os._exit(7)`, io.Discard)
+		cmd.Memory, cmd.Grows = 250e6, func() func() {
+			heard = append(heard, fmt.Sprint("grown ", os.WriteFile(c.Work()+"/go", nil, 0o644)))
+			return func() { heard = append(heard, "ended") }
+		}
+		if result := patiently(t, c, cmd); result.ExitCode != 7 || strings.Join(heard, ", ") != "grown <nil>, ended" {
+			t.Errorf("got %+v, and heard %q", result, heard)
+		}
+	})
+}
+
 func TestAChildInItsParentsMemoryIsNotCountedAgain(t *testing.T) {
 	if !sameMemory(os.Getpid(), os.Getpid()) {
 		t.Skip("needs kcmp")
