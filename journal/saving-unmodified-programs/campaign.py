@@ -12,7 +12,7 @@ here = os.path.dirname(os.path.abspath(__file__)) + "/programs"
 data = ["--dataset", "top"]
 programs = {
     "uproot": (data, "python3 loop.py {input} 4000"), "uproot-file": (data + ["--stream=file"], "python3 loop.py {input} 4000"),
-    "uproot-http": (data + ["--stream=http"], "python3 loop.py {input} 1500"), "uproot-root": (data + ["--stream=root"], "python3 loop.py {input} 3000"),
+    "uproot-http": (data + ["--stream=http"], "python3 loop.py {input} 2000"), "events-root": (data + ["--stream=root"], 'root -l -b -q -n -e gErrorIgnoreLevel=2000 events.C("{input}")'),
     "rdataframe": ([], "python3 rdf.py"), "macro": ([], "root -l -b -q tree.C"), "roofit": ([], "root -l -b -q roofit.C"), "pythia": ([], "python3 gen.py"),
     "fit": ([], "python3 fit.py 200 1200"), "pool": ([], "python3 pool.py"), "dask": ([], "python3 tasks.py"), "pipeline": ([], "sh pipe.sh"), "make": ([], "sh build.sh"),
 }
@@ -35,7 +35,7 @@ def ticks(pid):
 def run(name, reclaims):
     rng, tag = random.Random(f"{seed} {name}"), f"{name}-{os.getpid()}-{reclaims}"
     options, command = programs[name]
-    sent = next(word for word in command.split() if os.path.exists(f"{here}/{word}"))
+    sent = next(name for name in os.listdir(here) if name in command)
     saving = ["--auto-save", "--save-every", "1s"] if reclaims else []
     task = tess("submit", "--require", tag, "--cores", "2", "--memory", "2GiB", "--send", sent, "--output", "out", "--env", f"PATH={prefix}/bin:/usr/bin:/bin",
                 *options, *saving, "--", *command.split()).strip()
@@ -60,7 +60,7 @@ def run(name, reclaims):
             break
     with tempfile.TemporaryDirectory() as folder:
         subprocess.run(["tess", "get", task, folder + "/got"], capture_output=True)
-        return task, hop, {n: open(p, "rb").read() for n in ("out", "stdout", "stderr") if os.path.exists(p := f"{folder}/got/0/{n}")}
+        return task, hop, {n: open(p, "rb").read() for n in ("out", "stdout", "stderr") if os.path.exists(p := f"{folder}/got/0/{n}") and (n == "out" or "events" not in name)}  # which prints its URL
 
 
 def compare(name):

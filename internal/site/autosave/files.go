@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"unsafe"
 
@@ -21,7 +22,7 @@ type description struct {
 	Position int64
 	Look     look
 
-	Count   uint64  // of an eventfd
+	Count   uint64  // of an eventfd, or the id of a process
 	Watches []watch // of an epoll
 	Socket  socket
 
@@ -37,6 +38,7 @@ const (
 	aSocket
 	anEvent
 	aPoller
+	aProcess // a pidfd, which is opened only once that has been made
 )
 
 // An object is a pipe, a log, or a file that has no name.
@@ -58,9 +60,9 @@ const (
 )
 
 type objectKey struct {
-	kind  objectKind
-	path  string
-	inode uint64
+	kind          objectKind
+	path          string
+	device, inode uint64
 }
 
 type descriptor struct {
@@ -92,12 +94,12 @@ func (s *saving) object(key objectKey) (int, bool) {
 	return i, !known
 }
 
-// nameless returns the key of a file that has been deleted.
-func (s *saving) nameless(path string, inode uint64) objectKey {
+// nameless returns the key of a file that has been deleted. On some disks, stat and maps give different devices.
+func (s *saving) nameless(path string, device, inode uint64) objectKey {
 	if within(path, s.Folders...) {
 		return objectKey{kind: onDisk, inode: inode}
 	}
-	return objectKey{kind: inMemory, inode: inode}
+	return objectKey{kind: inMemory, device: device, inode: inode}
 }
 
 func (s *saving) saveDescriptor(process, fd int) descriptor {
@@ -126,6 +128,8 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 		}
 	case f.Path == "anon_inode:[eventpoll]":
 		f.Kind, f.Watches = aPoller, watchesIn(info, process, fd)
+	case f.Path == "anon_inode:[pidfd]" && s.has(field(info, "Pid")):
+		f.Kind, f.Count = aProcess, number(field(info, "Pid"), 10)
 	case kind == unix.S_IFSOCK && flags&unix.O_PATH == 0:
 		f.Kind, f.Socket = aSocket, describeSocket(own, stat.Ino, info)
 	case kind == unix.S_IFIFO && flags&(unix.O_PATH|unix.O_DIRECT) == 0:
@@ -145,11 +149,15 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 	return d
 }
 
+func (s *saving) has(id string) bool {
+	return slices.ContainsFunc(s.Processes, func(p *process) bool { return strconv.Itoa(p.ID) == id })
+}
+
 // saveNameless returns what is to be done for an open file that has lost a name, once the names of all files are known.
 func (s *saving) saveNameless(index int, stat unix.Statx_t) func() {
 	return func() {
 		f := &s.Files[index]
-		key := s.nameless(f.Path, stat.Ino)
+		key := s.nameless(f.Path, f.real.Device, stat.Ino)
 		if name := s.names[stat.Ino]; key.kind == onDisk && name != "" {
 			f.Path = name
 			return
@@ -285,6 +293,8 @@ func (l *loaded) fillShelf(p puppet) {
 			p.call(unix.SYS_WRITE, at, p.put(bytesOf(&f.Count)), 8)
 		case aPoller:
 			p.shelve(p.call(unix.SYS_EPOLL_CREATE1), at)
+		case aProcess:
+			p.shelve(p.call(unix.SYS_EVENTFD2), at) // which keeps its place
 		case aSocket:
 			l.makeSocket(p, i)
 		}
@@ -340,6 +350,11 @@ func (l *loaded) makeObject(p puppet, o object) (fd uint64) {
 // takeFiles gives a process its descriptors, and takes the shelf away.
 func (l *loaded) takeFiles(p puppet, own []descriptor) {
 	p.call(unix.SYS_CLOSE_RANGE, 0, l.shelf-1)
+	for _, d := range own {
+		if f := l.Files[d.File]; f.Kind == aProcess {
+			p.shelve(p.call(unix.SYS_PIDFD_OPEN, f.Count, uint64(f.Flags&(unix.O_NONBLOCK|unix.O_EXCL))), l.fileFD(d.File))
+		}
+	}
 	for _, d := range own {
 		flags := uint64(0)
 		if d.ClosesAtExec {

@@ -23,8 +23,8 @@ type area struct {
 	// Inherited says that it comes with the fork, so that only the pages which differ from the parent's are saved.
 	Inherited bool
 
-	inode uint64
-	own   bool // some of its pages are not its file's
+	device, inode uint64
+	own           bool // some of its pages are not its file's
 }
 
 func (a area) has(flag string) bool { return slices.Contains(a.Flags, flag) }
@@ -46,6 +46,8 @@ func areasOf(process int) (all []area) {
 		case isHead:
 			f := strings.SplitN(strings.TrimSuffix(rest, "\n"), " ", 5)
 			a := area{From: number(from, 16), To: number(to, 16), Offset: number(f[1], 16), inode: number(f[3], 10), Path: strings.TrimLeft(f[4], " "), Object: -1}
+			major, minor, _ := strings.Cut(f[2], ":")
+			a.device = unix.Mkdev(uint32(number(major, 16)), uint32(number(minor, 16)))
 			for i := range 3 {
 				if f[0][i] != '-' {
 					a.Protection |= 1 << i
@@ -149,7 +151,7 @@ func (s *saving) saveMemory(p *process) {
 // saveMapped finds the file of an area that has lost its name. If no process has that open, what is mapped of it is all that can matter.
 func (s *saving) saveMapped(a *area, read func([]byte, uint64)) {
 	const most = 16 << 30 // to read a page of it may use one up
-	key := s.nameless(a.Path, a.inode)
+	key := s.nameless(a.Path, a.device, a.inode)
 	if name := s.names[a.inode]; key.kind == onDisk && name != "" {
 		a.Path = name
 		return

@@ -23,6 +23,8 @@ type saving struct {
 	since  time.Time
 	store  store
 
+	surveyed bool // and found to have nothing that is not on the list
+
 	names   map[uint64]string // of the files in the program's folders, by inode
 	objects map[objectKey]int
 	mapped  map[int]map[[2]uint64]bool // what has been taken of each object that is only mapped
@@ -53,6 +55,7 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File,
 		}
 	}
 	s.stand(still)
+	s.surveyed = true
 	defer s.store.close()
 	s.store.open(dir, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	k.asProgram(func() {
@@ -187,9 +190,10 @@ func isAtCall(thread int, address uint64) bool {
 	return string(code[:]) == "\x0f\x05"
 }
 
-// release sets the clocks back by the pause, unless that was too brief to hide, and puts every thread back as it was.
+// release sets the clocks back by the pause, and puts every thread back as it was. A program that was soon declined keeps its clocks,
+// since what it was declined for may be a timer or a peer that has gone on.
 func (s *saving) release() {
-	if time.Since(s.since) > tick {
+	if pause := time.Since(s.since); s.surveyed && pause > tick || pause > trace.FreezeWait {
 		s.clocks.set(s.Clocks)
 	}
 	for _, p := range s.living() {

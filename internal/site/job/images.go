@@ -207,7 +207,7 @@ func (w *watch) steerImages(ctx context.Context) error {
 	}
 	declined, err := w.takeImage(ctx)
 	switch {
-	case err != nil || errors.Is(declined, trace.ErrEnded):
+	case err != nil || declined != nil && ctx.Err() != nil || errors.Is(declined, trace.ErrEnded):
 		im.retry = time.Now().Add(firstRetry)
 		return err
 	case declined != nil:

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -179,6 +183,20 @@ func TestAProgramWithStateThatIsNotOnTheListIsNotSavedAndGoesOn(t *testing.T) {
 	}
 }
 
+func TestAJobThatCanNeverBeSavedSaysWhy(t *testing.T) {
+	m, withGPU := newImagingMachine(t), autoSaved(shell("true"))
+	withGPU.Needs.Resources.Gpus = 1
+	if err := m.runner.NewAttempt(withGPU, Options{}).whyNoImages(); err == nil || !strings.Contains(err.Error(), "GPU") {
+		t.Error("with a GPU:", err)
+	}
+	untraced := autoSaved(shell("echo done"))
+	untraced.Program.Env = map[string]string{"TESS_TRACE": "0"}
+	o := m.run(untraced)
+	if o.gives(map[string]string{"stdout": "done\n"}); !strings.Contains(o.GetUsage().GetDeclined(), "not traced") {
+		t.Error("untraced:", o.GetUsage().GetDeclined())
+	}
+}
+
 func TestNoImageIsKeptOfARunThatHasMetAFault(t *testing.T) {
 	m := newImagingMachine(t)
 	b := autoSaved(shell(`sleep 600 & echo forked >&2; wait; echo ready >&2; sleep 600`))
@@ -200,7 +218,6 @@ func TestNoImageIsKeptOfARunThatHasMetAFault(t *testing.T) {
 	}
 }
 
-// Each attempt is reclaimed, or ends with no notice, at a random moment, and saves all the time until then.
 func TestAScriptGivesTheSameAfterReclaimsAtRandomMoments(t *testing.T) {
 	const script = `for i in $(seq 8); do seq $((i * 9000)) | gzip | gunzip | tee -a all | sha256sum | tee -a out; done; sha256sum < all >> out; rm all`
 	var want strings.Builder
@@ -213,28 +230,44 @@ func TestAScriptGivesTheSameAfterReclaimsAtRandomMoments(t *testing.T) {
 		all.Write(lines)
 		fmt.Fprintf(&want, "%x  -\n", sha256.Sum256(lines))
 	}
-	for seed := range uint64(2) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m, random := newImagingMachine(t), rand.New(rand.NewPCG(seed, 71))
-			b := autoSaved(shell(script, "{slice}"))
-			b.Program.SaveEveryS, b.Program.Slices, b.Program.KeepSteps = 0.03, 2, true
-			for resumed := 0; ; {
-				o := m.interrupt(b, time.Duration(20+random.IntN(60))*time.Millisecond, random.IntN(2) == 0)
-				if cause := o.GetUsage().GetRefused(); cause != "" {
-					t.Fatal("it began again:", cause)
-				} else if o.GetUsage().GetResumedS() > 0 {
-					resumed++
-				}
-				if o.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED && b.GetId().GetAttempt() < 1000 {
-					continue
-				}
-				out := fmt.Sprintf("%s%x  -\n", &want, all.Sum(nil))
-				if o.gives(map[string]string{"step-0/out": out, "step-1/out": out, "stdout": want.String() + want.String()}); resumed < 3 {
-					t.Errorf("it was resumed only %d times", resumed)
-				}
-				return
-			}
-		})
+	b := shell(script, "{slice}")
+	b.Program.Slices, b.Program.KeepSteps = 2, true
+	out := fmt.Sprintf("%s%x  -\n", &want, all.Sum(nil))
+	newImagingMachine(t).hop(b).gives(map[string]string{"step-0/out": out, "step-1/out": out, "stdout": want.String() + want.String()})
+}
+
+func TestNoCallIsCutShortOrEndsEarlyWhereverAnImageIsTaken(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "restless")
+	if said, err := exec.CommandContext(t.Context(), "/usr/bin/gcc", "-std=gnu2x", "-pthread", "-o", program, "testdata/restless.c").CombinedOutput(); errors.Is(err, fs.ErrNotExist) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	code, err := os.ReadFile(program)
+	must(t, err)
+	m, b := newImagingMachine(t), shell("exec ./restless 250")
+	b.Bundle = m.bundle(map[string]string{"restless": string(code)})
+	m.hop(b).gives(map[string]string{"stdout": "ok\n"})
+}
+
+// hop runs a job that saves all the time. Each attempt is reclaimed at a random moment, with or without time for another save.
+func (m *machine) hop(b *api.Binding) outcome {
+	m.t.Helper()
+	b.Program.AutoSave, b.Program.SaveEveryS = true, 0.03
+	for random, resumed := rand.New(rand.NewPCG(7, 1)), 0; ; {
+		o := m.interrupt(b, time.Duration(20+random.IntN(60))*time.Millisecond, random.IntN(2) == 0)
+		if cause := o.GetUsage().GetRefused(); cause != "" {
+			m.t.Fatal("it began again:", cause)
+		} else if o.GetUsage().GetResumedS() > 0 {
+			resumed++
+		}
+		if o.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED && b.GetId().GetAttempt() < 1000 {
+			continue
+		}
+		if resumed < 3 {
+			m.t.Errorf("it was resumed only %d times", resumed)
+		}
+		return o
 	}
 }
 

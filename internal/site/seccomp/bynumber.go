@@ -1,6 +1,7 @@
 package seccomp
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -27,7 +28,8 @@ func BuildByNumber(action uint32, cases map[int][][]Test, narrow []int) *unix.So
 		i386 = append(i386, only(Is(0, uint32(n)), answer(action))...)
 	}
 	filter := slices.Concat(code{load(archAt)}, only(Not(Is(0, unix.AUDIT_ARCH_X86_64)), append(i386, allow)...), code{load(numberAt)})
-	for _, n := range slices.Sorted(maps.Keys(cases)) {
+	// The kernel remembers which calls are always allowed, so only the others need be found soon.
+	for _, n := range slices.SortedFunc(maps.Keys(cases), func(a, b int) int { return cmp.Or(len(cases[b])-len(cases[a]), a-b) }) {
 		var body code
 		for _, when := range cases[n] {
 			body = append(body, Rule{When: when, Action: action}.code()...)

@@ -19,8 +19,8 @@ import (
 // The program is frozen once /proc lists no thread that is not held. To thaw it, each is interrupted once more: the kernel then
 // restarts its call or runs a handler, whatever has been done with the thread meanwhile.
 
-// freezeWait bounds how long some threads are held while others run, which no clock can hide.
-const freezeWait = 500 * time.Millisecond
+// FreezeWait bounds how long some threads are held while others run, which no clock can hide.
+const FreezeWait = 500 * time.Millisecond
 
 // ErrEnded says that the program has.
 var ErrEnded = errors.New("the program has ended")
@@ -123,7 +123,7 @@ func (r *Run) freeze(do func(*Frozen) error) error {
 		case len(changes) == 0 && f.complete():
 			f.since = time.Now()
 			return do(f)
-		case time.Since(began) > freezeWait && t.Resume == nil:
+		case time.Since(began) > FreezeWait && t.Resume == nil:
 			return errors.New("a thread did not stop in time")
 		case len(changes) == 0:
 			time.Sleep(100 * time.Microsecond)

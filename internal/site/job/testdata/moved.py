@@ -143,7 +143,7 @@ def family():
     waiter = fork(lambda: os.setpgid(0, 0) or far.recv(1) and shared.write(b"seen") and 0)
     os.waitpid(fork(lambda: fork(lambda: os.eventfd_read(event) and far.send(b"orphan")) and 0), 0)
     far.send(b"unread ")
-    poller = select.epoll()
+    poller, handle = select.epoll(), os.pidfd_open(waiter)
     poller.register(near, select.EPOLLIN)
     for pid in zombie, killed:
         os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
@@ -160,6 +160,7 @@ def family():
     near.send(b"x")
     os.eventfd_write(event, 1)
     assert near.recv(13, socket.MSG_WAITALL) == b"unread orphan" and open(r, "rb").read(len(data)) == data
+    assert os.waitid(os.P_PIDFD, handle, os.WEXITED | os.WNOWAIT).si_pid == waiter
     assert [os.waitpid(pid, 0)[1] for pid in (zombie, killed, writer, waiter)] == [7 << 8, signal.SIGTERM, 0, 0] and shared[:4] == b"seen"
 
 
