@@ -3,7 +3,7 @@
     campaign.py GRID PREFIX SEED [NAME...]
 
 PREFIX has ROOT, uproot, Pythia and Dask, and the grid has the dataset "top" of one NanoAOD file. Each program has pilots of its own.
-One reclaim in five is SIGKILL. Meanwhile a cache is killed every ten seconds or so, and started again.
+Their folders are on the disk or on tmpfs, at random. One reclaim in five is SIGKILL. Meanwhile a cache is killed every ten seconds or so, and started again.
 """
 import concurrent.futures, glob, json, os, random, re, signal, subprocess, sys, tempfile, threading, time
 
@@ -42,7 +42,7 @@ def run(name, reclaims):
     ended = lambda: json.loads(tess("jobs", task, "--json"))["state"] in ("committed", "failed")
     join = next(n for n in nodes if n["role"] == "pilot")["argv"]
     for hop in range(1000):
-        with tempfile.TemporaryDirectory() as folder:
+        with tempfile.TemporaryDirectory(dir=rng.choice([None, "/dev/shm"])) as folder:
             pilot = subprocess.Popen(["tess", "pilot", "--dir", folder, "--join", join[join.index("--join") + 1], "--tag", tag, "--slots", "2", "--mount", prefix],
                                      stderr=open(f"{tag}.log", "a"))
             runs, began = False, None
