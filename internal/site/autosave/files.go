@@ -20,6 +20,7 @@ type description struct {
 	Object   int // the index of what it has open, if that has no name
 	Flags    int
 	Position int64
+	Listed   bool // a folder, to its end
 	Look     look
 
 	Count   uint64  // of an eventfd, or the id of a process
@@ -46,7 +47,6 @@ type object struct {
 	Kind     objectKind
 	Path     string // of a named pipe
 	Capacity int    // of a pipe, or which log it is
-	Mode     uint16
 	Content  content
 }
 
@@ -89,7 +89,7 @@ const deleted = " (deleted)"
 func (s *saving) object(key objectKey) (int, bool) {
 	i, known := s.objects[key]
 	if !known {
-		i, s.objects[key], s.Objects = len(s.Objects), len(s.Objects), append(s.Objects, object{Kind: key.kind, Path: key.path, Mode: 0o600})
+		i, s.objects[key], s.Objects = len(s.Objects), len(s.Objects), append(s.Objects, object{Kind: key.kind, Path: key.path})
 	}
 	return i, !known
 }
@@ -138,8 +138,14 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 		decline("the program has %s open", strings.TrimPrefix(f.Path, "anon_inode:"))
 	case kind == unix.S_IFREG && strings.HasSuffix(f.Path, deleted):
 		s.later = append(s.later, s.saveNameless(len(s.Files), stat))
-	case kind == unix.S_IFDIR && f.Position != 0 && f.Position != 1<<63-1:
-		decline("the program is listing %s", f.Path) // a place in a folder means nothing on another disk
+	case kind == unix.S_IFDIR && f.Position != 0 && !strings.HasSuffix(f.Path, deleted):
+		// A place in a folder means nothing on another disk, not even that of its end.
+		dir := openQuietly(proc(process, "fd/", fd))
+		defer dir.Close()
+		if must(unix.Seek(int(dir.Fd()), f.Position, unix.SEEK_SET)); listRest(int(dir.Fd())) {
+			decline("the program is listing %s", f.Path)
+		}
+		f.Position, f.Listed = 0, true
 	case kind == unix.S_IFCHR && !slices.Contains([]string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}, f.Path), strings.HasSuffix(f.Path, deleted):
 		decline("the program has %s open", f.Path)
 	default:
@@ -147,6 +153,14 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 	}
 	d.File, s.Files = len(s.Files), append(s.Files, f)
 	return d
+}
+
+// listRest reads a folder to its end, and reports whether it was not there.
+func listRest(fd int) (more bool) {
+	for names := make([]byte, 8*page); must(unix.Getdents(fd, names)) > 0; {
+		more = true
+	}
+	return more
 }
 
 func (s *saving) has(id string) bool {
@@ -169,7 +183,7 @@ func (s *saving) saveNameless(index int, stat unix.Statx_t) func() {
 			if seals, _ := unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0); seals > 0 && seals&^(unix.F_SEAL_SEAL|unix.F_SEAL_EXEC) != 0 {
 				decline("%s is sealed", f.Path)
 			}
-			s.Objects[f.Object].Mode, s.Objects[f.Object].Content = stat.Mode, s.saveContent(file, int64(stat.Size))
+			s.Objects[f.Object].Content = s.saveContent(file, int64(stat.Size))
 		}
 		f.Kind = ofObject
 	}
@@ -306,6 +320,9 @@ func (l *loaded) fillShelf(p puppet) {
 			}
 			if f.Kind > ofObject {
 				must(unix.FcntlInt(uintptr(fd), unix.F_SETFL, f.Flags))
+			}
+			if f.Listed {
+				listRest(fd)
 			}
 			if f.Position != 0 && f.Kind <= ofObject {
 				must(unix.Seek(fd, f.Position, unix.SEEK_SET))

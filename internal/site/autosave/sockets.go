@@ -45,13 +45,14 @@ func describeSocket(fd int, inode uint64, info string) socket {
 		return uint64(binary.LittleEndian.Uint32(append(facts[fact], make([]byte, 8)...)[4*i:]))
 	}
 	s := socket{Type: option(unix.SO_TYPE), Peer: -1, Room: option(unix.SO_SNDBUF), Shutdown: uint8(word(shutdown, 0)), peerInode: word(peer, 0)}
-	waiting := must(unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, 0)) > 0 && s.Shutdown != bothWays
+	ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | unix.POLLPRI}}
+	must(unix.Poll(ready, 0))
 	switch unread := int(word(queues, 0)); {
 	case state == listens && unread == 0 && len(facts[name]) > 0 && (facts[name][0] == '/' || facts[name][0] == 0):
 		s.Name, s.Backlog = string(facts[name]), word(queues, 1)
-	case state != established || s.peerInode == 0 && s.Shutdown != bothWays || waiting:
+	case state != established || s.peerInode == 0 && s.Shutdown != bothWays || ready[0].Revents&(unix.POLLPRI|unix.POLLERR) != 0:
 		decline("a local socket is not connected within the job")
-	case s.Type != unix.SOCK_STREAM && must(unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)) > 0:
+	case s.Type != unix.SOCK_STREAM && ready[0].Revents != 0:
 		decline("a local socket has unread messages")
 	case unread > 0:
 		s.Unread = make([]byte, unread)

@@ -107,6 +107,20 @@ func TestAResumedProgramHasAllThatItHad(t *testing.T) {
 	}
 }
 
+func TestAProgramsFilesLookTheSameOnAnotherKindOfDisk(t *testing.T) {
+	m := newMover(t, "files")
+	m.leave()
+	host, err := sandbox.New(sandbox.Config{Dir: waittest.QuietDir(t), Mounts: []string{m.shown}}) // which is tmpfs, where there is one
+	must(t, err)
+	defer host.Close()
+	cfg := m.runner.cfg
+	cfg.Sandboxes, cfg.Dir = host, t.TempDir()
+	m.runner, err = NewRunner(cfg)
+	must(t, err)
+	defer m.runner.Close()
+	m.resumes()
+}
+
 func TestAResumedProgramGoesOnWithItsStreams(t *testing.T) {
 	for program, form := range map[string]api.StreamAs{"over_http": api.StreamAs_STREAM_AS_HTTP, "over_root": api.StreamAs_STREAM_AS_ROOT} {
 		t.Run(program, func(t *testing.T) {
@@ -181,6 +195,34 @@ func TestAProgramWithStateThatIsNotOnTheListIsNotSavedAndGoesOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStepThatIsLeftOutAfterItsImageWasRefusedLeavesNoLog(t *testing.T) {
+	m, b := newImagingMachine(t), autoSaved(shell(`echo "step $1"; [ $1 = 0 ] || exit 0; [ -z "$FAIL" ] || exit 1; echo ready >&2; sleep 600`, "{slice}"))
+	b.Program.Slices, b.Program.KeepSteps, b.MaySkip = 2, true, 1
+	m.reclaim(b, "ready", time.Minute)
+	b.Program.Env, b.Tries = map[string]string{"FAIL": "1"}, lastTry
+	m.run(b).gives(map[string]string{"stdout": "step 1\n"})
+}
+
+// A batch system may signal every process at once.
+func TestAProgramIsSavedUnharmedAfterASignalToAllItsProcesses(t *testing.T) {
+	m := newMover(t, "library")
+	var a *Attempt
+	given := make(chan struct{})
+	a = m.runner.NewAttempt(m.b, Options{
+		Notice: Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Hour) }},
+		Stderr: local.WriterFunc(func(p []byte) (int, error) {
+			if strings.Contains(string(p), "ready") {
+				signalEach(processesOf(t, a), syscall.SIGTERM)
+				close(given)
+			}
+			return len(p), nil
+		}),
+	})
+	m.finish(a)
+	m.b.Resume, m.b.Id.Attempt = []*api.Resume{{Attempt: 1}}, 2
+	m.resumes()
 }
 
 func TestAJobThatCanNeverBeSavedSaysWhy(t *testing.T) {

@@ -19,7 +19,7 @@ const lastTry = 2
 // runOrSkip is runFrom for a task that may leave out steps that fail for good. The job's tries may have gone
 // on other steps, so one that fails on the last try is run as often here as a job would be, before it is left out.
 func (a *Attempt) runOrSkip(ctx context.Context, step int) (saves.Finished, error) {
-	printed := a.stdout.Mark()
+	printed, resumed := a.stdout.Mark(), len(a.progress.State) > 0
 	a.markRestartPoint()
 	done, err := a.runFrom(ctx, step)
 	if a.maySkip(ctx, err) && stepsFault(err) && a.nothingWorks(ctx, step) {
@@ -40,7 +40,7 @@ func (a *Attempt) runOrSkip(ctx context.Context, step int) (saves.Finished, erro
 		return done, err
 	}
 	switch {
-	case len(a.progress.State) == 0:
+	case len(a.progress.State) == 0 && !resumed: // an image that is refused takes its part of the log with it
 		a.stdout.Rewind(printed)
 	case len(a.progress.Done) == 0: // an earlier attempt may have begun the step
 		a.stdout.Truncate(0)

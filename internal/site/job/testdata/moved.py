@@ -120,7 +120,11 @@ def files():
     look = lambda s: (s.st_mode, s.st_dev, s.st_ino, s.st_nlink, s.st_mtime_ns, s.st_ctime_ns)
     looks = lambda: [look(os.lstat(name)) for name in names] + [look(os.fstat(twin)), {e.name: e.inode() for e in os.scandir("a")}]
     before = looks()
+    listed = os.open("a", os.O_RDONLY)
+    while libc.syscall(217, listed, ctypes.create_string_buffer(4096), 4096):
+        pass
     yield
+    assert libc.syscall(217, listed, ctypes.create_string_buffer(4096), 4096) == 0
     assert looks() == before, (looks(), before)
     os.write(twin, b"after\n")
     print("again", file=out, flush=True)
@@ -259,7 +263,7 @@ def listing():
 
 network, watcher, folder = holds(socket.socket), holds(libc.inotify_init), holds(listing)
 segment, reaper = holds(lambda: libc.shmget(0, 4096, 0o600)), holds(lambda: libc.prctl(36, 1, 0, 0, 0))
-limited, adjusted = holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))), holds(lambda: libc.adjtimex(bytes(512)))
+limited, adjusted = holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))), holds(lambda: libc.adjtimex(ctypes.create_string_buffer(512)))
 terminal = holds(os.openpty)
 
 

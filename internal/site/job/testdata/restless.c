@@ -45,21 +45,22 @@ static void *clocks(void *) {
   return 0;
 }
 
+// A wait that began afresh at each image would never end.
 static void *sleeps(void *) {
   pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
   pthread_cond_t never = PTHREAD_COND_INITIALIZER;
   int poller = epoll_create1(0);
   pthread_mutex_lock(&lock);
-  for (int i = 0; !over; i++) {
-    long end = now(CLOCK_MONOTONIC) + 20000000;
-    struct timespec until = {end / 1000000000, end % 1000000000}, pause = {0, 20000000};
+  for (int i = 0; !over || i < 6; i++) {
+    long end = now(CLOCK_MONOTONIC) + 150000000;
+    struct timespec until = {end / 1000000000, end % 1000000000}, pause = {0, 150000000};
     struct epoll_event event;
     switch (i % 6) {
     case 0: assert(!nanosleep(&pause, 0)); break;
     case 1: assert(!clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, 0)); break;
     case 2: assert(pthread_cond_clockwait(&never, &lock, CLOCK_MONOTONIC, &until) == ETIMEDOUT); break;
-    case 3: assert(!poll(0, 0, 20)); break;
-    case 4: assert(!epoll_wait(poller, &event, 1, 20)); break;
+    case 3: assert(!poll(0, 0, 150)); break;
+    case 4: assert(!epoll_wait(poller, &event, 1, 150)); break;
     case 5: assert(!ppoll(0, 0, &pause, 0));
     }
     assert(now(CLOCK_MONOTONIC) >= end);
