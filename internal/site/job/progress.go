@@ -89,7 +89,7 @@ func (a *Attempt) ImageEvery(pause time.Duration) time.Duration {
 	if last := a.saver.LastImage(); last.Took > 0 {
 		cost = pace.ImageCost{Bytes: last.Bytes, Sending: last.Took}
 	}
-	cost.Pause = pause
+	cost.Pause = cmp.Or(pause, cost.Pause)
 	lease := api.Duration(a.runner.cfg.Settings().GetLeaseS())
 	most := cmp.Or(api.Duration(a.b.GetProgram().GetSaveEveryS()), api.MostImageLeases*lease)
 	return pace.ImageTerms{Lease: lease, Most: most, Life: api.Duration(a.b.GetMachineLifeS())}.Interval(cost)
