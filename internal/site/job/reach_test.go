@@ -19,7 +19,7 @@ func (cutOff) Load(context.Context, string, *api.AttemptID, []*api.Resume, strin
 
 func mustBeGivenBack(t *testing.T, o outcome) {
 	t.Helper()
-	if o.GetCause() != api.Cause_CAUSE_OUT_OF_REACH || o.GetCause() != api.Cause_CAUSE_OUT_OF_REACH || o.GetLostParts() != nil {
+	if o.GetCause() != api.Cause_CAUSE_OUT_OF_REACH || o.GetLostParts() != nil {
 		t.Errorf("it reports %v", o.Report)
 	}
 }
