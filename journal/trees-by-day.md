@@ -65,7 +65,7 @@ A count of bytes would have let a trickle hold the cache for ever. Caches of 0.8
 | The same, with datasets that are a day old, seeds 1 to 6 | 1.56, and with free archives 1.68. The difference is within its error of 0.11, and both have 90% done at 1.09. |
 | 1,000 slots, on a later planner, with datasets of 0, 6 and 24 hours | 2.35 and 1.77 on 8 seeds; 1.47 on 40, and 1.46 with free archives, less one night that did not finish |
 
-Those ran with leaves of 32 KiB. With 16, a limited archive and a free one gave the same nights at 100 slots.
+Those ran with leaves of 32 KiB. With 16, a limited archive and a free one gave the same nights at 1,000 slots, on 16 fresh seeds. So the trees by day alone gain about 0.9.
 
 | On real processes, with every byte checked | 0.8 | Now |
 |---|---|---|
@@ -73,6 +73,11 @@ Those ran with leaves of 32 KiB. With 16, a limited archive and a free one gave 
 | 100 bytes of a cold file of 6 MiB | The whole file | One request to the origin, and one range of the archive |
 | The mirror's archive gives 20 kB/s | Not run | It is gone round after 9.5 s |
 | Two archives that each take 100 passes to fill, by day: share of their rate | | 74% with checksums and 86% without, over 43 and 74 s that include the start and the last pass (`BenchmarkDayWork`) |
+
+One replay of `real-night --scale 0.1 --data 0.25`, seed 5121, broke no promise, and its archives read 1.0003 times what the origins sent. It took 1.62, and 1.55 with free archives, where the model gave 1.58 for both.
+Its time to 90% was 1.20, and 1.30 with free archives. The machine was saturated for a quarter of each, so one pair neither shows nor refutes a cost of under 0.03.
+
+A grid of 0.8 that was upgraded a node at a time gave the right bytes at each stage. The new origin used the old one's trees, and made those of a mirror that was still old, which could not fetch them.
 
 ## Is a day enough?
 
