@@ -54,7 +54,7 @@ func reaching(to *api.Destination, stores []*api.Node) []*api.Node {
 	return only(stores, func(n *api.Node) bool { return to.ReachedBy(n.GetName()) })
 }
 
-// findHolders asks the stores where the loads were when they committed, and about any that is not found there, all.
+// findHolders asks the likely stores, and about any that is not found there, all.
 // One whose copies have been dropped is held by the stores that can read it back.
 func (svc *Service) findHolders(ctx context.Context, loads []*load) {
 	live := svc.liveStores()
@@ -71,12 +71,17 @@ func (svc *Service) findHolders(ctx context.Context, loads []*load) {
 	if loads = only(loads, func(l *load) bool { return len(l.holders) == 0 }); len(loads) == 0 {
 		return
 	}
-	svc.askHolders(ctx, loads, only(svc.liveStores(), func(n *api.Node) bool {
-		return slices.ContainsFunc(loads, func(l *load) bool { return placement.Likely(n, l.stored.GetRegions()) })
-	}))
+	svc.askHolders(ctx, loads, likelyHolders(loads, live))
 	if rest := only(loads, func(l *load) bool { return len(l.holders) == 0 }); len(rest) > 0 {
 		svc.askHolders(ctx, rest, svc.liveStores())
 	}
+}
+
+// likelyHolders includes the centre. A commit names only its first two copies, and a third that has crossed the link need not cross it again.
+func likelyHolders(loads []*load, live []*api.Node) []*api.Node {
+	return only(live, func(n *api.Node) bool {
+		return n.GetRegion() == placement.Centre || slices.ContainsFunc(loads, func(l *load) bool { return placement.Likely(n, l.stored.GetRegions()) })
+	})
 }
 
 func (svc *Service) askHolders(ctx context.Context, loads []*load, stores []*api.Node) {

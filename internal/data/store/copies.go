@@ -109,7 +109,10 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	if err != nil {
 		return "", err
 	}
-	id, mode := c.id, c.mode
+	id, mode, patience := c.id, c.mode, s.patience()
+	if mode != packs.Once && placement.To(peer, s.Region) != placement.Near {
+		patience = s.farPatience()
+	}
 	path := copyPath + storeclient.Query(id.Key, id.Hash) + "&boot=" + s.boot
 	if mode != packs.Once {
 		path += "&repair=1"
@@ -121,7 +124,7 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 		path += "&sparing=1"
 	}
 	receipt, err := s.peers.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
-		Token: s.Token(auth.Store), Body: progress.Reader(body, 0), Size: c.size}, s.patience())
+		Token: s.Token(auth.Store), Body: progress.Reader(body, 0), Size: c.size}, patience)
 	switch liveness.Status(err) {
 	case http.StatusInsufficientStorage:
 		if mode != packs.Sparing { // or else it may well have room for uploads
@@ -137,6 +140,7 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	if claims, err := auth.Peek(string(receipt)); err != nil || claims.GetName() != peer.GetName() {
 		return "", fmt.Errorf("the server at %s is not %s", peer.GetAddress(), peer.GetName())
 	}
+	s.sentBytes.Add(float64(c.size))
 	s.relyOnReceipt(id, string(receipt))
 	return string(receipt), nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestOnlyAStoreThatKeepsFailingCountsAsAwayWhileItAnswers(t *testing.T) {
@@ -53,19 +55,47 @@ func testOnlyGreets(t *testing.T, trickles bool) {
 	t.Parallel()
 	g := newGrid(t, Config{}, "c0", "c1", "r1-a")
 	all, far := g.putMany(1, 20), g.stores[2]
+	g.onlyGreets(far, func(r *http.Request, beat *liveness.Heartbeat) {
+		for ; trickles && r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			beat.Moved()
+		}
+	})
+	g.wipe(g.stores[0])
+	g.start(g.stores[0])
+	g.awaitSites(2, all)
+}
+
+// onlyGreets replaces a store by one that fails each question about objects, once delay has returned.
+func (g *grid) onlyGreets(far *testStore, delay func(*http.Request, *liveness.Heartbeat)) {
 	far.stop()
 	n := g.Join(&api.Node{Name: far.Name, Role: api.Role_ROLE_STORE, Region: far.Region, Site: far.Site, Address: far.Address}, far.Dir)
 	n.Handle("POST "+storeclient.HoldsPath, (&server{Node: n}).answer(func(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
 		if !r.URL.Query().Has("brief") {
-			for ; trickles && r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-				beat.Moved()
-			}
+			delay(r, beat)
 			return nil, refuse(http.StatusServiceUnavailable, "lost on the way")
 		}
 		return json.Marshal(storeclient.Holding{Name: n.Name, Generation: "far"})
 	}), auth.Store, api.Role_ROLE_STORE)
 	g.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
-	g.wipe(g.stores[0])
-	g.start(g.stores[0])
-	g.awaitSites(2, all)
+}
+
+// Bug 5101. The centre has one copy of each output of r0, and must ask r0 for the others while r1's answer never comes.
+func TestOneSlowRegionHasNoOtherRegionsOutputsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	g := newGridAsSet(t, &api.Settings{LeaseS: 2}, anyAddress, Config{LeastPatience: time.Second}, "c0", "c1", "r0-a", "r0-b", "r1-a")
+	waittest.Until(t, "the first surveys", g.surveyed)
+	all, far := g.putFrom("r0", 1, 20), g.stores[4]
+	g.awaitSites(3, all)
+	var asked atomic.Int32
+	g.onlyGreets(far, func(r *http.Request, beat *liveness.Heartbeat) {
+		for ; r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			beat.Moved()
+		}
+		asked.Add(1)
+	})
+	waittest.Until(t, "the centre to give up on it", func() bool { return asked.Load() >= 2 })
+	time.Sleep(time.Second) // for copies that it might now make
+	if copied := total(t, "repairs", g.stores[:2]...); copied > 0 {
+		t.Errorf("the centre made %.0f more copies of 20 outputs that had three", copied)
+	}
 }

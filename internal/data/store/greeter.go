@@ -18,6 +18,18 @@ import (
 // leastFarGap bounds the share of a link that greetings take where leases are short.
 const leastFarGap = 10 * time.Second
 
+// farPatience is how long a store beyond a link may be silent, where no upload waits for it. To give up sooner would
+// only put the same bytes on a full link again, and have the store's objects copied as if it were dead.
+func (s *server) farPatience() time.Duration {
+	return max(s.patience(), s.Directory().Lease()/2, leastFarGap/2)
+}
+
+func (s *server) farClient() *storeclient.Client {
+	patient := *s.client
+	patient.LeastPatience = s.farPatience()
+	return &patient
+}
+
 // greetings is what the stores beyond links have last answered.
 type greetings struct {
 	mu  sync.Mutex
@@ -43,8 +55,6 @@ func (g *greetings) heard(name, generation string) {
 // greet returns the answers of the peers that are there.
 func (s *server) greet(ctx context.Context, peers []*api.Node) map[string]storeclient.Holding {
 	g, token, generation, lease := &s.greetings, s.Token(auth.Store), s.generation(), s.Directory().Lease()
-	patient := *s.client
-	patient.LeastPatience = max(s.patience(), lease/2, leastFarGap/2)
 	var near []*api.Node
 	var asking sync.WaitGroup
 	g.mu.Lock()
@@ -65,7 +75,7 @@ func (s *server) greet(ctx context.Context, peers []*api.Node) map[string]storec
 		}
 		far.asking, far.as, far.due = true, generation, time.Now().Add(max(lease, leastFarGap))
 		asking.Go(func() {
-			answer := patient.Greet(ctx, token, []*api.Node{peer}, generation)[name]
+			answer := s.farClient().Greet(ctx, token, []*api.Node{peer}, generation)[name]
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			far.answer, far.asking = answer, false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/outlier"
 )
@@ -171,6 +173,7 @@ type holding struct {
 }
 
 // countNearby is count, but asks other regions' stores only about the objects whose copies it has not found without them.
+// It does without those that are late, since a copy too many is better than a repair at the pace of another region's link.
 func (s *server) countNearby(ctx context.Context, v *view, ids []packs.ID) ([]holding, error) {
 	near := slices.DeleteFunc(slices.Clone(v.up), func(n *api.Node) bool { return placement.To(n, s.Region) == placement.Foreign && !n.GetDraining() })
 	found, err := s.count(ctx, v, near, ids)
@@ -190,34 +193,59 @@ func (s *server) countNearby(ctx context.Context, v *view, ids []packs.ID) ([]ho
 	soon, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer time.AfterFunc(max(s.Directory().Lease()/2, 2*s.patience()), giveUp).Stop()
-	again, err := s.count(soon, v, v.up, lacking)
-	if err != nil && soon.Err() != nil { // a copy too many is better than a repair at the pace of another region's link
+	uploading := s.uploading.among(lacking)
+	answers, err := s.poll(soon, v, v.up, lacking)
+	late := func(n *api.Node) bool { return answers[n.GetName()].Generation != v.generation(n.GetName()) }
+	switch {
+	case err != nil && soon.Err() == nil:
+		return found, err
+	case slices.ContainsFunc(near, late):
 		return found, ctx.Err()
 	}
-	for i, h := range again {
+	for i, h := range s.tally(v, slices.DeleteFunc(slices.Clone(v.up), late), answers, len(lacking), uploading) {
 		found[places[i]] = h
 	}
-	return found, err
+	return found, ctx.Err()
 }
 
 // count asks some of the stores that are up about some objects. It fails if one is no longer as the view has it.
 func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []packs.ID) ([]holding, error) {
+	uploading := s.uploading.among(ids)
+	answers, err := s.poll(ctx, v, peers, ids)
+	if err != nil {
+		return nil, err
+	}
+	return s.tally(v, peers, answers, len(ids), uploading), nil
+}
+
+// poll is count's questions. It returns the answers that it got even if it fails.
+func (s *server) poll(ctx context.Context, v *view, peers []*api.Node, ids []packs.ID) (answers map[string]storeclient.Holding, err error) {
 	s.asked.Add(float64(len(ids) * len(peers)))
 	if s.outdated(v) {
 		return nil, errPeerChanged
 	}
-	uploading := s.uploading.among(ids)
-	answers := s.ask(ctx, peers, ids)
+	near := func(n *api.Node) bool { return placement.To(n, s.Region) == placement.Near }
+	far := make(chan map[string]storeclient.Holding)
+	go func() {
+		far <- s.farClient().Holds(ctx, s.Token(auth.Store), slices.DeleteFunc(slices.Clone(peers), near), ids)
+	}()
+	answers = s.ask(ctx, slices.DeleteFunc(slices.Clone(peers), func(n *api.Node) bool { return !near(n) }), ids)
+	maps.Copy(answers, <-far)
 	for _, peer := range peers {
 		if answers[peer.GetName()].Generation != v.generation(peer.GetName()) {
 			if _, answered := answers[peer.GetName()]; !answered {
 				s.unanswered.Store(peer.GetName(), true)
 			}
 			s.greetings.heard(peer.GetName(), answers[peer.GetName()].Generation)
-			return nil, errPeerChanged
+			return answers, errPeerChanged
 		}
 	}
-	found, self := make([]holding, len(ids)), &api.Node{Name: s.Name, Region: s.Region, Site: s.site()}
+	return answers, nil
+}
+
+// tally takes some stores' answers about n objects, and the places of those that were being uploaded here before it asked.
+func (s *server) tally(v *view, peers []*api.Node, answers map[string]storeclient.Holding, n int, uploading []int) []holding {
+	found, self := make([]holding, n), &api.Node{Name: s.Name, Region: s.Region, Site: s.site()}
 	for i := range found {
 		h := &found[i]
 		h.uploading = slices.Contains(uploading, i)
@@ -236,7 +264,7 @@ func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []pa
 			}
 		}
 	}
-	return found, nil
+	return found
 }
 
 // batch starts the copies that some objects need. Unless it fails, it calls done for each, with what is left to do for it or nil.
@@ -279,6 +307,7 @@ func (r repair) wants(holders, stores []*api.Node) bool {
 
 // mend copies an object until its holders are as many, and as far apart, as the policy wants and the stores that are up allow.
 // Until it has been tried for some time, it goes no further than a store that may only be restarting, so that no link is crossed in vain.
+// Nor does a further copy ever go on to another region because the centre was silent: it would need the same link.
 func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
 	unanswered := false
@@ -298,7 +327,10 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 			equals := slices.DeleteFunc(placement.Elsewhere(peers[i+1:], r.self()), func(n *api.Node) bool {
 				return placement.To(n, r.Region) != distance || !placement.Among(r.view.up, n) || !r.view.policy.Adds(holders, n)
 			})
-			holder, err := r.copyTo(ctx, peer, equals, id, len(holders))
+			holder, err := r.passOn(ctx, holders, peer, id)
+			if errors.Is(err, errNoNeighbour) {
+				holder, err = r.copyTo(ctx, peer, equals, id, len(holders))
+			}
 			if err == nil {
 				r.repairs.Inc()
 				holders = append(holders, holder)
@@ -310,7 +342,7 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 			unanswered = unanswered || liveness.Status(err) == 0
 			failure, awaited = fmt.Errorf("copy %s to %s: %w", id.Key, name, err), liveness.Status(err) != http.StatusInsufficientStorage
 		}
-		if awaited && known.tries < nearTries {
+		if awaited && known.tries < nearTries || unanswered && distance == placement.Central && placement.Apart(holders) {
 			furthest = distance
 		}
 	}

@@ -99,7 +99,7 @@ type server struct {
 
 	repairWarnings rate.Sometimes
 
-	uploads, uploadedBytes, repairs, asked, scrubbedBytes, shedCopies prometheus.Counter
+	uploads, uploadedBytes, sentBytes, repairs, asked, scrubbedBytes, shedCopies prometheus.Counter
 }
 
 type refusal struct {
@@ -141,6 +141,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)
 	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
 	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(withOwner(s.acceptCopy)))), auth.Store, store)
+	n.Handle("POST "+copyPath, s.answer(s.whileWell(withOwner(s.passCopy))), auth.Store, store)
 	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.whileWell(s.holds)), auth.Store, store)
 	s.courier = courier.New(n, shelf{s}, s.peers)
 	n.Handle("POST "+api.DeliverPath, s.answer(s.courier.Deliver), auth.Store, api.Role_ROLE_MATCHMAKER)
@@ -219,6 +220,7 @@ func (s *server) addMetrics() {
 	}
 	s.uploads = counter("uploads", "Objects received, from clients and other stores.")
 	s.uploadedBytes = counter("uploaded_bytes", "Bytes of objects received.")
+	s.sentBytes = counter("sent_bytes", "Bytes of objects that other stores have taken from this one.")
 	s.repairs = counter("repairs", "Copies sent to restore redundancy.")
 	s.shedCopies = counter("surplus_copies_dropped", "Copies deleted since other stores have enough.")
 	s.asked = counter("repair_questions", "Times that another store was asked about an object.")

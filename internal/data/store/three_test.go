@@ -51,3 +51,18 @@ func TestTheScrubOfAnyStoreTakesAWeekAtMost(t *testing.T) {
 		}
 	}
 }
+
+// Bug 5102.
+func TestAnOutputOfARegionWithOneStoreCrossesItsLinkOnce(t *testing.T) {
+	t.Parallel()
+	g := newGridAsSet(t, &api.Settings{LeaseS: 2}, anyAddress, patient(Config{}), "r0-a", "c0", "c1")
+	g.client.Region = "r0"
+	waittest.Until(t, "the first surveys", g.surveyed)
+	const size = 4 << 20
+	stored, err := g.put("task/1/0/1/", parceltest.Files{"result": parceltest.Noise("a", size)}.Parcel(t))
+	check(t, err)
+	if passed := total(t, "sent_bytes", g.stores[0]); passed > 1.1*size {
+		t.Errorf("the region's store sent %.0f bytes for an output of %d", passed, size)
+	}
+	waittest.Until(t, "the third copy", func() bool { return len(g.holders(stored)) == 3 })
+}

@@ -41,7 +41,7 @@ func withDeafStore(t *testing.T) (repair, packs.ID, *deafOnce) {
 	holder, link := g.holders(stored)[0], &deafOnce{RoundTripper: g.connections.Transport}
 	holder.stop()
 	client := &http.Client{Transport: link}
-	s := &server{Node: holder.Node, cfg: g.cfg, peers: liveness.NewClient(client), client: storeclient.New(client, g.Directory)}
+	s := &server{Node: holder.Node, sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "sent"}), cfg: g.cfg, peers: liveness.NewClient(client), client: storeclient.New(client, g.Directory)}
 	s.client.LeastPatience = g.cfg.LeastPatience
 	s.racer, s.repairs = storeclient.NewRacer(s.peers, s.patience), prometheus.NewCounter(prometheus.CounterOpts{Name: "repairs"})
 	var err error

@@ -61,7 +61,7 @@ func TestASurveyMakesNoCopyOfWhatIsBeingUploaded(t *testing.T) {
 func TestNoRepairRunsOnAViewThatLacksAStore(t *testing.T) {
 	t.Parallel()
 	g := newGridOn(t, &api.Settings{LeaseS: 3600}, anyAddress, Config{}, "s0", "s0", "s1")
-	s := &server{Node: g.stores[0].Node, asked: prometheus.NewCounter(prometheus.CounterOpts{Name: "asked"})}
+	s := &server{Node: g.stores[0].Node, client: g.client, asked: prometheus.NewCounter(prometheus.CounterOpts{Name: "asked"})}
 	v := &view{peers: map[string]peerView{g.stores[1].Name: {}}}
 	if err := (repair{server: s, view: v}).batch(t.Context(), nil, nil); !errors.Is(err, errPeerChanged) {
 		t.Errorf("with one of two peers: %v", err)
