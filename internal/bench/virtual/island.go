@@ -303,9 +303,8 @@ func (is *island) clear(u *unit) {
 func (is *island) carry(a *attempt) {
 	bytes, r := float64(is.Output(a.job.Job)), is.region
 	if r.keeps() {
-		if is.report(a); a.job.Deliver {
-			deliver(is.world, bytes, r, r.stores[int(a.id.Job)%len(r.stores)])
-		}
+		is.report(a)
+		is.sendOn(a, r.stores[int(a.id.Job)%len(r.stores)])
 		return
 	}
 	pipes := []*pipe{r.out}

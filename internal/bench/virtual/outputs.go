@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 )
 
 type store struct {
@@ -14,10 +15,13 @@ type store struct {
 	// If the centre limits each delivery, a store has only so many under way.
 	deliveries *pipe
 	turns      turns
+	copiers    turns // of third copies
 }
 
+const copiers = 32
+
 func (w *world) newStore(name, site string) *store {
-	s := &store{server: server{name: name}, site: site, intake: w.newPipe(w.StoreBytesPerS), turns: turns{free: math.MaxInt}}
+	s := &store{server: server{name: name}, site: site, intake: w.newPipe(w.StoreBytesPerS), turns: turns{free: math.MaxInt}, copiers: turns{free: copiers}}
 	if w.DeliveryBytesPerS > 0 {
 		s.turns.free, s.deliveries = new(api.Destination).Turns(), w.newPipe(math.Inf(1))
 		s.deliveries.each = w.DeliveryBytesPerS
@@ -50,8 +54,8 @@ func (w *world) upload(a *attempt) {
 		w.meter.UploadWaitS += w.now - a.since
 		w.after(w.Latency, func() {
 			w.report(a)
-			if !central && a.job.Deliver {
-				deliver(w, bytes, r, stores[0])
+			if !central {
+				w.sendOn(a, stores[0])
 			}
 		})
 		if len(p.uploads) > 0 {
@@ -60,6 +64,17 @@ func (w *world) upload(a *attempt) {
 	}
 	if a.flow = pour(bytes, stored, p.site.out, link, stores[0].intake, stores[1].intake); a.flow == nil {
 		stored()
+	}
+}
+
+// sendOn takes an output that is only in its region over the link, once, if it is to be delivered or its third copy has no store there.
+// A replay on one machine keeps two copies.
+func (w *world) sendOn(a *attempt, by *store) {
+	switch bytes, r := float64(w.Output(a.job.Job)), a.pilot.region; {
+	case a.job.Deliver:
+		deliver(w, bytes, r, by)
+	case len(r.stores) < placement.Usual && !w.AsReplayed:
+		by.copiers.take(func(endTurn func()) { pourOrDo(bytes, endTurn, r.out) })
 	}
 }
 
