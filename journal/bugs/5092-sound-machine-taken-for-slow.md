@@ -1,6 +1,6 @@
 # 5092: a sound machine is taken for a slow one, and its slots wait
 
-**Found by** `simgrid.TestSeeds`, in about one seed of 120. **Open.** It costs only time.
+**Found by** `simgrid.TestSeeds`, in about one seed of 120. **Fixed.** It cost only time.
 
 **How it shows.** Two minutes after the last fault, 48 jobs of 25 s on 16 equal slots take over 94 s. One pilot gets its first jobs 9 to 19 s late, and the next 4 s after each slot has come free.
 Seed 4081 failed in 6 runs of 10, and seed 3, which CI runs, once in about 50.
@@ -10,6 +10,9 @@ With that rule switched off, seed 4081 passed 10 runs of 10, and three of them s
 
 I first looked for a lost wake-up in the relays' new lines, since the delay was close to one held request. The times of the bindings refuted that: they fell on the leader's own ticks.
 
-**What is not known** is which run taught the wrong speed. A run's time is its wall time less its stalls for input, so a wait for a save during a fault would count against the machine.
+**Which run taught it.** We first blamed a wait for a save that counted as computing. A log of every lesson showed no wait at all. A task's two jobs took equally long, and one had 17 times the bytes of the other.
+The forecast went by bytes, expected 302 s of a piece, and saw 33. With no spread yet measured, that one sample had the greatest weight, so its machine seemed very fast and raised the average. Every other machine then looked slow.
 
-**Why it is open.** The learning of speeds has to change together with the [forecast of lengths](../real-spreads.md), and be measured on every scenario. The test's limit and seeds are unchanged, so it can fail in CI.
+**Fix.** [Speeds are now learned from likelihoods](../long-jobs-first.md), in which no run can count for more than twenty to one, and a job that is cut short says nothing. The test is unchanged. Seed 4081 passed 8 runs of 8, where it had failed 2 of 6 that day.
+
+**What remains.** Time for which a program is held for a late save still counts as computing. It takes several such runs, and no ordinary one between, to make a machine look slow.

@@ -167,14 +167,21 @@ func (ss *Stocks) releaseLate(st *stock) {
 	}
 	st.judged = g.Now
 	for _, a := range st.aside {
-		if g.Estimate(a.Job); float64(a.Length) > g.Remaining() {
+		if g.Estimate(a.Job); float64(a.Length) > g.Remaining() && !ss.leads(st, a) {
 			ss.release(a)
 		}
 	}
 }
 
+// leads reports whether a job is better left to the attempt that it has in a region that is away. A new one would replace that, and
+// so gains only if the region stays away for as long as the job takes. That is unlikely until it has, unless the grid has nothing else to do.
+func (ss *Stocks) leads(st *stock, a *asideJob) bool {
+	g := ss.s.state
+	return a.unit != nil && !a.Divisible() && g.Now-st.since < min(a.Done+float64(a.Feared), 2*g.Remaining())
+}
+
 // releaseForIdle releases as many as there are cores with nothing to do. It begins with tasks' first jobs, since relays begin
-// with their last, and ends with those that were already running.
+// with their last, and ends with those that were already running, the longest last.
 func (ss *Stocks) releaseForIdle(st *stock) {
 	idle := 0
 	for _, r := range ss.s.state.Regions {
@@ -187,7 +194,7 @@ func (ss *Stocks) releaseForIdle(st *stock) {
 		slices.SortStableFunc(st.aside, func(a, b *asideJob) int { return cmp.Compare(b.place(), a.place()) })
 		st.sorted = len(st.aside)
 	}
-	for n := len(st.aside); n > 0 && idle > ss.released; n-- {
+	for n := len(st.aside); n > 0 && idle > ss.released && !ss.leads(st, st.aside[n-1]); n-- {
 		ss.release(st.aside[n-1])
 		st.aside, st.sorted = slices.Delete(st.aside, n-1, n), n-1
 	}
@@ -195,7 +202,7 @@ func (ss *Stocks) releaseForIdle(st *stock) {
 
 func (a *asideJob) place() float64 {
 	if a.unit != nil {
-		return 1
+		return 1 + a.Done + float64(a.Feared)
 	}
 	return float64(a.ID.Job) / float64(a.Task.Jobs)
 }

@@ -24,7 +24,7 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 	if g := s.state; g.Now >= s.races.checked+g.Config.Lease/reviewsPerLease {
 		s.races.checked = g.Now
 		s.races.racers = slices.DeleteFunc(s.races.racers, func(v *state.Run) bool {
-			if v.Racing() && v.Index > 0 && !v.Pilot.IsFresh && s.steward.Wanted(v) {
+			if v.Racing() && v.Index > 0 && !v.Pilot.IsFresh && (s.steward.Wanted(v) || s.steward.Hopeless(v)) {
 				all.Stops = append(all.Stops, v.Job.ID)
 				s.End(v.Job.ID, nil)
 			}

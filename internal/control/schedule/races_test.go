@@ -139,6 +139,42 @@ func TestAJobThatCannotLeaveASlowMachineIsRacedInTheNextFreeSlotAndKeepsIt(t *te
 	g.audit()
 }
 
+func TestAJobIsRacedAgainForAsLongAsItsRacersLandOnSlowMachines(t *testing.T) {
+	g := uneven{rig: newRig(t, Config{})}
+	slow := map[uint64]bool{}
+	teach := func(pilot uint64, jobs int) {
+		slow[pilot] = true
+		g.submit(Task{User: "bob"}, many(jobs, Job{Estimate: 100})...)
+		for bound := g.match(); len(bound) > 0; bound = g.match() {
+			for _, b := range bound {
+				g.End(b.ID, &Usage{Computed: map[bool]float64{false: 100, true: 300}[slow[b.Pilot]]})
+			}
+		}
+	}
+	for range 12 {
+		g.join(Machine{Region: "r", Resources: Resources{Cores: 2}})
+	}
+	g.submit(Task{User: "ada"}, Job{Estimate: 100_000})
+	last := g.match()[0]
+	for round := range 3 {
+		teach(last.Pilot, 200<<(2*round))
+		g.Advance(g.state.Now + 600)
+		var races []Race
+		for range 3 {
+			g.Advance(g.state.Now + 10)
+			g.match()
+			races = append(races, g.Remedies(func(id AttemptID) (Job, bool) {
+				id.Attempt += uint32(1 + round)
+				return Job{ID: id, Estimate: 100_000}, true
+			}).Races...)
+		}
+		if len(races) != 1 || g.state.Slow(g.state.Pilots[races[0].Pilot]) {
+			t.Fatalf("in round %d: %v", round, races)
+		}
+		last = races[0].Binding
+	}
+}
+
 func TestJobsAreFearedToBeAsLongAsThoseOfTheirTaskThatStillRun(t *testing.T) {
 	g := newRig(t, Config{})
 	g.join(Machine{Region: "r", Resources: Resources{Cores: 2}})

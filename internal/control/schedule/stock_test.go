@@ -105,6 +105,21 @@ func TestOnlyAJobThatIsExpectedToEndLastLeavesAStockEarly(t *testing.T) {
 	}
 }
 
+func TestALongJobKeepsItsLeadInARegionThatIsAwayWhileThereIsOtherWork(t *testing.T) {
+	for others, kept := range map[int]bool{10: true, 0: false} {
+		g, a, _ := stockedRig(t)
+		g.RemovePilot(a)
+		g.Stocks().SetAway("a", true)
+		if others > 0 {
+			g.submit(Task{User: "other"}, many(others, reading(1))...)
+		}
+		task := g.submit(Task{User: "u"}, many(30, Job{Region: "a", Estimate: 20_000, Interrupted: 1})...)
+		if g.letPass(30); (g.tasks[task].Aside == 30) != kept {
+			t.Errorf("beside %d other jobs, %d of 30 are left to the region", others, g.tasks[task].Aside)
+		}
+	}
+}
+
 func TestAJobThatGoesFirstIsStockedWhileItWaits(t *testing.T) {
 	g, _, _ := stockedRig(t)
 	g.submit(Task{User: "u"}, untried(2, 1)...)

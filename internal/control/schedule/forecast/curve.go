@@ -67,8 +67,8 @@ func (c *curve) outlasted(bin, chance float64) float64 {
 	return float64(c.first) + float64(i) + (want-float64(c.logs[i]))/float64(min(c.logs[i+1]-c.logs[i], -1e-6))
 }
 
-// fit weighs each pair of a median and a shape by the prior and t's samples. It gives t their mixture, and the prior what t has shown.
-func (m *Model) fit(t *Task, variance float64) {
+// fit weighs each pair of a median and a shape by the prior and t's samples. It gives t their mixture, and returns what t has shown.
+func (m *Model) fit(t *Task, variance float64) (shown lesson) {
 	const medians, margin = 2 * reach, 24
 	low, high := int32(t.centre)-margin, int32(t.centre)+margin
 	for _, c := range t.tallies {
@@ -94,7 +94,6 @@ func (m *Model) fit(t *Task, variance float64) {
 	}
 
 	var chances [medians + reach]float64
-	var shown lesson
 	first := low - margin/2
 	for median := low; median <= high; median++ {
 		for k, odds := range odds[median-low] {
@@ -108,13 +107,27 @@ func (m *Model) fit(t *Task, variance float64) {
 			}
 		}
 	}
-	t.curve = curve{first, append(t.curve.logs[:0], 0)}
+	t.curve = curve{first, make([]float32, 1, high-first+reach/2)}
 	for _, chance := range chances[1 : high-first+reach/2] {
 		if t.curve.logs = append(t.curve.logs, float32(math.Log(chance/shown.weight))); t.curve.logs[len(t.curve.logs)-1] < rarest {
 			break
 		}
 	}
-	if t.samples > 0 {
-		m.teach(t, shown)
+	return shown
+}
+
+// blank returns the curve of a task that has shown nothing. There may be a million of those, so they share a few.
+func (m *Model) blank(centre, variance float64) curve {
+	if m.blanks == nil || m.taught > m.blanksAt+min(m.blanksAt/8, memory/8) {
+		m.blanks, m.blanksAt = map[int]curve{}, m.taught
 	}
+	key := int(math.Round(math.Sqrt(variance)))
+	c, known := m.blanks[key]
+	if !known {
+		var t Task
+		m.fit(&t, float64(key*key))
+		c, m.blanks[key] = t.curve, t.curve
+	}
+	c.first += int32(math.Round(centre))
+	return c
 }

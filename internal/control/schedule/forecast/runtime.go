@@ -105,7 +105,9 @@ const refits = 4
 type Model struct {
 	Default float64 // the run time assumed while nothing is known
 	prior
-	typical mean
+	typical  mean
+	blanks   map[int]curve // see blank
+	blanksAt int
 }
 
 // Typical is the mean run time of recent jobs.
@@ -171,7 +173,11 @@ func (m *Model) update(t *Task, j Job) {
 		return
 	}
 	t.news, t.centre = 0, centre
-	m.fit(t, variance)
+	if t.samples > 0 {
+		m.teach(t, m.fit(t, variance))
+	} else {
+		t.curve = m.blank(centre, variance)
+	}
 
 	// The first jobs to finish are the shortest, so those that run count too.
 	if t.mean = timeOf(t.centre); t.Finished > 0 {
@@ -179,11 +185,11 @@ func (m *Model) update(t *Task, j Job) {
 	}
 	sum, n := t.mean*float64(t.Finished), float64(t.Finished)
 	for _, c := range t.tallies {
-		if bin, running := float64(c.bin), float64(c.n[AtLeast]); t.curve.chance(bin) < 0.5 {
-			sum += running * max(t.mean, timeOf(t.curve.outlasted(bin, 0.5)))
-		} else {
-			sum += running * t.mean
+		imputed := timeOf(t.curve.outlasted(float64(c.bin), 0.5))
+		if imputed < t.mean*timeOf(1) { // the curve cannot tell them apart
+			imputed = t.mean
 		}
+		sum += float64(c.n[AtLeast]) * imputed
 		sum, n = sum+float64(c.n[Heading])*timeOf(float64(c.bin)), n+float64(c.n[AtLeast]+c.n[Heading])
 	}
 	if n > 0 {

@@ -3,6 +3,7 @@ package forecast
 import (
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 )
 
@@ -47,6 +48,16 @@ func TestJobsThatStillRunLengthenTheForecast(t *testing.T) {
 	}
 	if mean := m.Length(task, Job{}); math.Abs(mean/100-1) > 0.1 {
 		t.Errorf("without them the mean is %.0f s", mean)
+	}
+}
+
+func TestOneJobThatIsCutShortDoesNotMakeTheManyThatRunShort(t *testing.T) {
+	m, task := &Model{Default: 600}, &Task{}
+	for range 20 {
+		m.Note(task, &Sample{}, Job{}, 2000, AtLeast)
+	}
+	if finish(m, task, Job{}, 100); m.Length(task, Job{}) < 2000 {
+		t.Errorf("the mean is %.0f s", m.Length(task, Job{}))
 	}
 }
 
@@ -109,5 +120,23 @@ func TestOnlySeveralRunsMakeAMachineSlow(t *testing.T) {
 		if got := math.Exp(all.Own(0)); math.Abs(got-c.speed) > 0.1 {
 			t.Errorf("%s: its speed is %.2f", name, got)
 		}
+	}
+}
+
+// BenchmarkATasksLife is the forecasts and lessons of a task of so many jobs, which all start and then finish.
+func BenchmarkATasksLife(b *testing.B) {
+	for _, jobs := range []int{1, 40, 4000} {
+		b.Run(strconv.Itoa(jobs), func(b *testing.B) {
+			m, lengths := &Model{Default: 600}, alike(jobs, 100)
+			for b.Loop() {
+				task, runs := &Task{}, make([]Sample, jobs)
+				for i := range runs {
+					m.Note(task, &runs[i], Job{}, 50, AtLeast)
+				}
+				for i := range runs {
+					m.Note(task, &runs[i], Job{}, lengths[i], Finished)
+				}
+			}
+		})
 	}
 }

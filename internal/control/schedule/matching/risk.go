@@ -126,11 +126,11 @@ func (m *Matcher) steadySlotIdles(j *state.Job) bool {
 	})
 }
 
-// atRisk is the length that j, which cannot save, is taken to have. It is the feared one if steady slots come free so often that caution costs nothing.
+// atRisk is the length that j, which cannot save, is taken to have. It is one that few exceed if steady slots come free so often that caution costs nothing.
 func (m *Matcher) atRisk(j *state.Job) float64 {
-	const many = 32
+	const many, chance = 32, 0.02
 	if slices.ContainsFunc(m.Regions, func(r *state.Region) bool { return r.Steady >= many*j.Need.Cores && m.mayRunSteady(j, r) }) {
-		return max(float64(j.Length), min(float64(j.Feared), m.Remaining()))
+		return max(float64(j.Length), min(m.Beyond(j, 0, chance), m.Remaining()))
 	}
 	return float64(j.Length)
 }

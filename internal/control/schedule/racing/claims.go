@@ -25,15 +25,24 @@ func (s *Steward) forkAtStake(v *state.Run) bool {
 // That it has long outlasted its peers counts only if its task's spread does not explain it.
 func (s *Steward) stranded(v *state.Run, p state.Prospect) bool {
 	j := v.Job
+	if savesWhenAsked(j) || j.Streamed != nil || p.Left < s.Weights.Straggler*s.Remaining() {
+		return false
+	}
 	if !s.Improbable(v) {
 		p = p.Sound()
 	}
-	return !savesWhenAsked(j) && j.Streamed == nil && p.Left > s.Weights.Straggler*s.Remaining() && s.pays(p, p.Again/s.Fast(j, v.Pilot)+p.Waits+v.Restart(v.Pilot.Shape.Region))
+	return p.Left > s.Weights.Straggler*s.Remaining() && s.pays(p, p.Again/s.Fast(j, v.Pilot)+p.Waits+v.Restart(v.Pilot.Shape.Region))
+}
+
+// Hopeless reports whether a racer has landed on a slow machine itself, and should make way for one that would beat both attempts.
+func (s *Steward) Hopeless(racer *state.Run) bool {
+	lost := func(v *state.Run) bool { return v.Index > 0 && s.stranded(v, s.prospect(v).Sound()) }
+	return s.Slow(racer.Pilot) && lost(racer) && lost(racer.Rival) && s.HasBetter(racer.Job, racer.Pilot)
 }
 
 // Claims reports whether v's racer should have the next slot that suits it.
 func (s *Steward) Claims(v *state.Run) bool {
-	return v.Index > 0 && v.Rival == nil && (s.forkAtStake(v) || s.stranded(v, s.Prospect(v, wary)))
+	return v.Index > 0 && v.Rival == nil && (s.forkAtStake(v) || s.stranded(v, s.prospect(v)))
 }
 
 // MayClaim reports whether such a slot has just come free.

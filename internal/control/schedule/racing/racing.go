@@ -32,8 +32,15 @@ const (
 // LeastGainLeases is the least time that is worth another attempt.
 const LeastGainLeases = 5
 
-// wary is the chance with which a run may be longer than it is judged to be.
-const wary = 0.25
+// prospect is v's, should it be among the longest quarter of those that have lasted so long. On a slow machine it is taken
+// to be longer yet, since there are few such runs, and a remedy matters only then.
+func (s *Steward) prospect(v *state.Run) state.Prospect {
+	const wary = 0.25
+	if s.Slow(v.Pilot) && v.Job.All <= 1 {
+		return s.Prospect(v, wary*wary)
+	}
+	return s.Prospect(v, wary)
+}
 
 // Judge returns the remedy for v.
 func (s *Steward) Judge(v *state.Run) Remedy {
@@ -46,16 +53,15 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	} else if s.Now-v.Started < s.Config.Lease {
 		return None
 	}
-	p := s.Prospect(v, wary)
-	switch {
+	p := s.prospect(v)
+	switch late := p.Left >= s.Weights.Straggler*s.Remaining(); {
 	case moves && uncut(v) && v.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), s.sheltered(v):
 		return Move
 	case races && !savesWhenAsked(j) && s.Exposed(v) && s.steadyHost(v, *j) != nil:
 		return Race
-	case p.Left < s.Weights.Straggler*s.Remaining():
-	case moves && v.Saved && s.movePays(v, p.Work):
+	case late && moves && v.Saved && s.movePays(v, p.Work):
 		return Move
-	case races && s.hostFor(v, j, p, p.Again) != nil:
+	case late && races && s.hostFor(v, j, p, p.Again) != nil:
 		return Race
 	case races && s.stranded(v, p):
 		return Claim
@@ -105,7 +111,7 @@ func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 			return p
 		}
 	}
-	p := s.Prospect(v, wary)
+	p := s.prospect(v)
 	if host := s.hostFor(v, j, p, p.Again); host != nil || !s.Claims(v) {
 		return host
 	}

@@ -37,7 +37,7 @@ func (s *Grid) Deliver(v *Run, u spec.Usage) {
 // measure ends a period, if it is time to, for some servers that so many cores read from.
 func (s *Grid) measure(d *delivery, servers, cores int) {
 	span := s.Now - d.began
-	if span < max(s.Config.Lease, s.Length/deliveryPeriods) {
+	if span < min(max(s.Config.Lease, s.Length/deliveryPeriods), 10*s.Config.Lease) {
 		return
 	}
 	rate, readers := d.bytes/span, d.waited/span

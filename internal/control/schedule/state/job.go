@@ -194,7 +194,7 @@ func (s *Grid) List(v *Run) {
 	s.Running = append(s.Running, v)
 	v.Index = len(s.Running)
 	s.listFlows(v)
-	s.Review(v)
+	v.setLeft(s.Ahead(v, 0.5) / s.Speed(v.Pilot))
 }
 
 // Unlist undoes list, if it was called.

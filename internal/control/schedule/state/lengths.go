@@ -22,8 +22,8 @@ func (s *Grid) Whole(j *Job) float64 {
 	return s.Forecast.Length(&j.Task.RunTimes, j.Features)
 }
 
-// beyond is the work that j has left with some chance, once it has had so much.
-func (s *Grid) beyond(j *Job, had, chance float64) float64 {
+// Beyond is the work that j has left with some chance, once it has had so much.
+func (s *Grid) Beyond(j *Job, had, chance float64) float64 {
 	share := float64(j.Share)
 	if share <= 0 || j.Merge() || j.Copies() {
 		return 0
@@ -36,7 +36,7 @@ func (s *Grid) expected(j *Job, had float64) float64 {
 	if left := s.Whole(j)*float64(j.Share) - had; had == 0 || left > had {
 		return left
 	} else { //nolint:revive // left is needed
-		return max(left, s.beyond(j, had, 0.5))
+		return max(left, s.Beyond(j, had, 0.5))
 	}
 }
 
@@ -51,7 +51,7 @@ func (s *Grid) Expected(j *Job) float64 {
 func (s *Grid) Fear(j *Job) {
 	had, length := max(j.Done, float64(j.AtLeast)), float64(j.Length)
 	most := max(1.5*s.longest, 2.5*length) // a grid whose jobs are all short fears nothing
-	feared := func(chance float64) float64 { return min(max(s.beyond(j, had, chance)+had-j.Done, length), most) }
+	feared := func(chance float64) float64 { return min(max(s.Beyond(j, had, chance)+had-j.Done, length), most) }
 	if j.Feared = float32(feared(0.1)); j.Divisible() { // one step shows that it is long, and the rest can run side by side
 		j.Urgency = j.Feared * min(2/float32(j.End-j.Next), 1)
 		return
@@ -184,7 +184,7 @@ func (s *Grid) length(v *Run, chance float64) float64 {
 	case chance == 0.5:
 		return had + s.expected(v.Job, had)
 	}
-	return had + max(s.beyond(v.Job, had, chance), s.expected(v.Job, had))
+	return had + max(s.Beyond(v.Job, had, chance), s.expected(v.Job, had))
 }
 
 // Ahead is the work that v has left, in the same sense.
@@ -234,7 +234,7 @@ func (p Prospect) Sound() Prospect {
 // Improbable reports whether v has lasted longer than its task's spread explains.
 func (s *Grid) Improbable(v *Run) bool {
 	seconds, _ := s.shown(v)
-	return seconds*s.Speed(v.Pilot) > s.beyond(v.Job, 0, s.Weights.Risk)
+	return seconds*s.Speed(v.Pilot) > s.Beyond(v.Job, 0, s.Weights.Risk)
 }
 
 // Restart is how long another attempt of v may wait for its inputs: as long as v has, or less if r is less crowded than v's region was.

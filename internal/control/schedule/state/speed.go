@@ -144,15 +144,15 @@ func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
 	if j.Choosy == 0 {
 		j.Choosy = s.Now
 	}
-	return s.Now-j.Choosy < length*(1/speed-1/fast)/4 && s.HasBetter(j, p)
+	return s.Now-j.Choosy < length*(1/speed-1/fast)/2 && s.HasBetter(j, p)
 }
 
 // Alike is the ratio within which speeds cannot be told apart.
 const Alike = 0.95
 
-// HasBetter reports whether p's region has a machine for j, busy or not, that is clearly faster than p.
+// HasBetter reports whether p's region has a machine for j, busy or not, that is clearly faster than p, and at least halfway to Fast.
 func (s *Grid) HasBetter(j *Job, than *Pilot) bool {
-	least := max(s.Speed(than)/Alike, Alike*s.Fast(j, than))
+	least := max(s.Speed(than)/Alike, (s.Speed(than)+s.Fast(j, than))/2)
 	return j.Class.AnyShape(than.Shape.Region, func(sh *Shape) bool {
 		return s.Life(sh) >= j.Need.Life && slices.ContainsFunc(sh.members, func(p *Pilot) bool {
 			return (j.Image == "" || j.Image == p.Machine.Class) && s.Speed(p) > least && j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) && j.novelty(p.Machine.Place) == otherHost
