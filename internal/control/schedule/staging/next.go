@@ -64,9 +64,16 @@ func (p *Stager) fillLinks() {
 	}
 }
 
+// While links are the limit, one has so many files on order, if they take no more than so many lookaheads.
+// Each comes from one mirror or lender, and the link would stand idle whenever that one is busy.
+const abreast = 4
+
 // full reports whether r's link has enough on order. A slow source fills only the part of it that it can send.
 func (p *Stager) full(r *state.Region) bool {
 	ahead := r.Top() * p.lookahead(r)
+	if deep := 1 + (abreast-1)*p.Plan.LinkBound; float64(len(r.Transfers)+1) <= deep && float64(r.Ordered) < deep*ahead {
+		return false
+	}
 	if len(r.Transfers) >= maxTransfers || float64(r.Ordered) < ahead {
 		return len(r.Transfers) >= maxTransfers
 	}
