@@ -15,7 +15,7 @@ The spike looked at `/proc` and declined what it recognised as unknown. That mis
 So a second seccomp filter stops at every call that is **not** on a list of about 200, and a process that succeeds with one is not saved while it or its children live.
 The kernel caches the verdict for listed calls, so they cost nothing. Open files and mappings have lists of their own. Node.js is declined this way, for `pkey_alloc`.
 
-A declined save costs a pause of some tens of milliseconds, so the next try waits at least a hundred times that.
+A declined save costs a pause of some tens of milliseconds, so the wait for the next try doubles, up to a sixteenth of the interval or a hundred such pauses.
 
 ## Clocks
 
@@ -44,7 +44,7 @@ A clock that cannot be stopped ends saving when it is read. If a gap has been hi
 - The true time, from any other machine. Its own date is behind by the sum of its gaps.
 - Counters of the whole machine: the lines of `/proc/stat`, the idle time in `/proc/uptime`, load, free memory, and `/proc/1`. Its own counts of faults and bytes in `/proc` start again.
 - The host's name, its cores, and its priority, affinity and locked pages, which are not put back.
-- The order of a folder's names, the blocks of a file, and the inode and dates of a file outside its folders that it has not opened. A name that was missing may be there.
+- The blocks of a file, and the inode and dates of a file outside its folders that it has not opened. A name that was missing may be there.
 
 So it stays an option until a tester has tried hard. A default would also put the costs below on every long job.
 
@@ -87,7 +87,7 @@ Three runs each, in turn, with no save. The programs' own times vary by 15% here
 | RooFit | 6.5, 6.3 | 0.71, 0.85 | 2.2% |
 | Dask's threads | 7.8, 8.0 | 0.12, 0.35 | 2.9% |
 
-Much of that is `fstat` as a program starts, which a long job pays once; that share was not measured. **Dask misses the aim of 1%**, and on this busy machine its wall time grew from 5.5 s to 6.4.
+Most of that is paid as a program starts: over 37 s of uproot the supervisor added 0.2%, and over 51 s of RooFit 0.4%, by two runs each. **Dask misses the aim of 1%**, and on this busy machine its wall time grew from 5.5 s to 6.4.
 Python's threads wait for its lock with a deadline, and each such wait is two stops: one to move the deadline, and one to put the register back. A time namespace for each resume would spare the monotonic ones, if pauses were left visible.
 
 ## Streams
@@ -99,6 +99,20 @@ For `root://` it begins with a greeting that lists the open handles. A job that 
 ## Failures
 
 An image may hold whatever makes its job fail. So the second try resumes, which is cheap, and the last begins afresh.
+
+## What an independent tester found
+
+A model tester who had written none of this got wrong answers with exit 0 within half an hour, all from state that was on the list and was not put back exactly.
+
+| Bug | What a program saw | Now |
+|---|---|---|
+| 5260 | A second `glob` gave another order, so 9 of 10 results got the wrong label. The manual had said so, which was no fix. | The image has the order of each listed folder, and the keeper answers `getdents` after a move. So a listing that is under way can be saved too. |
+| 5261 | A timer on a thread's processor time never fired. | Declined. |
+| 5262 | A save read untouched shared memory into being, and the job was killed for it. | `mincore` says which pages there are. |
+| 5263 | `pread` and `readv` of `/dev/zero` came back short at a freeze. An ignored `SIGCHLD` did the same to any traced job. | The tracer finishes them, as it did `read`. |
+| 5264 | Edge-triggered and spent `epoll` events came again. | Those that the resume causes are taken. One that waits, or a spent watch, declines the save. |
+| 5265 | A blocked timer lost its count of missed periods. | Declined. |
+| 5266 | A limit on processor time counted from the resume. | The run begins again. |
 
 ## The campaign
 

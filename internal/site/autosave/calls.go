@@ -37,7 +37,7 @@ func harmless() []uint64 {
 		unix.SYS_MEMFD_CREATE, unix.SYS_MINCORE, unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_MKNOD, unix.SYS_MKNODAT, unix.SYS_MLOCK, unix.SYS_MLOCK2,
 		unix.SYS_MLOCKALL, unix.SYS_MMAP, unix.SYS_MOVE_PAGES, unix.SYS_MPROTECT, unix.SYS_MREMAP, unix.SYS_MSEAL, unix.SYS_MSYNC, unix.SYS_MUNLOCK,
 		unix.SYS_MUNLOCKALL, unix.SYS_MUNMAP, unix.SYS_NANOSLEEP, unix.SYS_PAUSE, unix.SYS_PIDFD_OPEN, unix.SYS_PIDFD_SEND_SIGNAL, unix.SYS_PIPE,
-		unix.SYS_PIPE2, unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_PRLIMIT64, unix.SYS_PSELECT6, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
+		unix.SYS_PIPE2, unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_PSELECT6, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
 		unix.SYS_READAHEAD, unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_RECVFROM, unix.SYS_RECVMMSG, unix.SYS_RECVMSG, unix.SYS_REMOVEXATTR,
 		unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_RESTART_SYSCALL, unix.SYS_RMDIR, unix.SYS_RSEQ, unix.SYS_RT_SIGPENDING,
 		unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_RT_SIGRETURN, unix.SYS_RT_SIGSUSPEND, unix.SYS_RT_SIGTIMEDWAIT,
@@ -45,7 +45,7 @@ func harmless() []uint64 {
 		unix.SYS_SCHED_GET_PRIORITY_MAX, unix.SYS_SCHED_GET_PRIORITY_MIN, unix.SYS_SCHED_SETAFFINITY, unix.SYS_SCHED_SETATTR, unix.SYS_SCHED_SETPARAM,
 		unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_YIELD, unix.SYS_SELECT, unix.SYS_SEMTIMEDOP, unix.SYS_SENDMMSG, unix.SYS_SENDMSG, unix.SYS_SENDTO,
 		unix.SYS_SETGID, unix.SYS_SETITIMER, unix.SYS_SETPGID, unix.SYS_SETPRIORITY, unix.SYS_SETREGID, unix.SYS_SETRESGID, unix.SYS_SETRESUID,
-		unix.SYS_SETREUID, unix.SYS_SETRLIMIT, unix.SYS_SETSID, unix.SYS_SETSOCKOPT, unix.SYS_SETUID, unix.SYS_SETXATTR, unix.SYS_SET_MEMPOLICY,
+		unix.SYS_SETREUID, unix.SYS_SETSID, unix.SYS_SETSOCKOPT, unix.SYS_SETUID, unix.SYS_SETXATTR, unix.SYS_SET_MEMPOLICY,
 		unix.SYS_SET_ROBUST_LIST, unix.SYS_SET_TID_ADDRESS, unix.SYS_SHUTDOWN, unix.SYS_SIGALTSTACK, unix.SYS_SIGNALFD, unix.SYS_SIGNALFD4,
 		unix.SYS_SOCKET, unix.SYS_SOCKETPAIR, unix.SYS_STATFS, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT, unix.SYS_SYNC, unix.SYS_SYNCFS,
 		unix.SYS_SYNC_FILE_RANGE, unix.SYS_TEE, unix.SYS_TGKILL, unix.SYS_TIMERFD_CREATE, unix.SYS_TIMERFD_GETTIME, unix.SYS_TIMER_CREATE,
@@ -101,6 +101,7 @@ var handlers = sync.OnceValue(func() map[uint64]handler {
 	clockIn := func(arg int) func(*trace.Call) (int32, bool) {
 		return func(c *trace.Call) (int32, bool) { return int32(c.Args[arg]), true }
 	}
+	lists := handler{enter: (*Keeper).willList, leave: (*Keeper).lists, always: true}.in()
 	waited := handler{enter: func(k *Keeper, _ *trace.Call) bool { return len(k.spent) > 0 }, leave: (*Keeper).waited}
 	all := map[uint64]handler{
 		unix.SYS_CLOCK_GETTIME: whenShifted((*Keeper).tellsTime).in(tests(not(is(5, mark))), tests(not(seccomp.From(page-1, markedAt)))),
@@ -128,7 +129,8 @@ var handlers = sync.OnceValue(func() map[uint64]handler {
 		unix.SYS_STAT: describes(1).in(), unix.SYS_LSTAT: describes(1).in(), unix.SYS_FSTAT: describes(1),
 		unix.SYS_NEWFSTATAT: describes(2).in(tests(has(3, unix.AT_EMPTY_PATH))),
 		unix.SYS_STATX:      whenShifted((*Keeper).describesInFull).in(tests(has(2, unix.AT_EMPTY_PATH))),
-		unix.SYS_GETDENTS:   whenShifted((*Keeper).lists).in(), unix.SYS_GETDENTS64: whenShifted((*Keeper).lists).in(),
+		unix.SYS_GETDENTS:   lists, unix.SYS_GETDENTS64: lists,
+		unix.SYS_SETRLIMIT: limitsTime(0), unix.SYS_PRLIMIT64: limitsTime(1),
 		unix.SYS_UTIMENSAT: handler{enter: (*Keeper).setsDates, always: true, leave: func(_ *Keeper, c *trace.Call, _ int64) { c.SetArgument(2, c.Args[2]) }}.in(),
 		unix.SYS_UTIME:     setsDatesCoarsely(1, 1).in(), unix.SYS_UTIMES: setsDatesCoarsely(1, 2).in(), unix.SYS_FUTIMESAT: setsDatesCoarsely(2, 2).in(),
 

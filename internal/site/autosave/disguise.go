@@ -3,14 +3,12 @@
 package autosave
 
 import (
-	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
 
-	"example.org/tess/internal/site/seccomp"
 	"example.org/tess/internal/site/trace"
 )
 
@@ -123,19 +121,6 @@ func (k *Keeper) describesInFull(c *trace.Call, _ int64) {
 			}
 		}
 	})
-}
-
-// lists follows getdents and getdents64, whose records both begin with an inode and have their length at byte 16.
-func (k *Keeper) lists(c *trace.Call, result int64) {
-	if k.disguises.seed == nil {
-		return
-	}
-	device := lookOf(statOf(unix.AT_FDCWD, proc(c.Thread, "fd/", int32(c.Args[0])), unix.AT_STATX_DONT_SYNC)).Device
-	records := seccomp.Peek(c.Thread, c.Args[1], make([]byte, result))
-	for at := 0; at+18 <= len(records); at += max(int(binary.LittleEndian.Uint16(records[at+16:])), 18) {
-		binary.LittleEndian.PutUint64(records[at:], k.shown(look{Device: device, Inode: binary.LittleEndian.Uint64(records[at:])}).Inode)
-	}
-	poke(c.Thread, c.Args[1], records)
 }
 
 // setsDates comes before utimensat.

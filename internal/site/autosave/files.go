@@ -20,7 +20,6 @@ type description struct {
 	Object   int // the index of what it has open, if that has no name
 	Flags    int
 	Position int64
-	Listed   bool // a folder, to its end
 	Look     look
 
 	Count   uint64  // of an eventfd, or the id of a process
@@ -29,6 +28,7 @@ type description struct {
 
 	process, fd int // one that has it
 	real        look
+	watching    bool
 }
 
 type fileKind int
@@ -128,6 +128,7 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 		}
 	case f.Path == "anon_inode:[eventpoll]":
 		f.Kind, f.Watches = aPoller, watchesIn(info, process, fd)
+		checkEdges(own, f.Watches)
 	case f.Path == "anon_inode:[pidfd]" && s.has(field(info, "Pid")):
 		f.Kind, f.Count = aProcess, number(field(info, "Pid"), 10)
 	case kind == unix.S_IFSOCK && flags&unix.O_PATH == 0:
@@ -138,14 +139,11 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 		decline("the program has %s open", strings.TrimPrefix(f.Path, "anon_inode:"))
 	case kind == unix.S_IFREG && strings.HasSuffix(f.Path, deleted):
 		s.later = append(s.later, s.saveNameless(len(s.Files), stat))
+	case kind == unix.S_IFDIR && f.Position != 0 && within(f.Path, "/sys", "/dev") && !within(f.Path, "/dev/shm"):
+		decline("the program is listing %s", f.Path)
 	case kind == unix.S_IFDIR && f.Position != 0 && !strings.HasSuffix(f.Path, deleted):
-		// A place in a folder means nothing on another disk, not even that of its end.
-		dir := openQuietly(proc(process, "fd/", fd))
-		defer dir.Close()
-		if must(unix.Seek(int(dir.Fd()), f.Position, unix.SEEK_SET)); listRest(int(dir.Fd())) {
-			decline("the program is listing %s", f.Path)
-		}
-		f.Position, f.Listed = 0, true
+		s.use(f.Path, false)
+		f.Position = s.positionIn(proc(process, "fd/", fd), stat, f.Position)
 	case kind == unix.S_IFCHR && !slices.Contains([]string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}, f.Path), strings.HasSuffix(f.Path, deleted):
 		decline("the program has %s open", f.Path)
 	default:
@@ -153,14 +151,6 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 	}
 	d.File, s.Files = len(s.Files), append(s.Files, f)
 	return d
-}
-
-// listRest reads a folder to its end, and reports whether it was not there.
-func listRest(fd int) (more bool) {
-	for names := make([]byte, 8*page); must(unix.Getdents(fd, names)) > 0; {
-		more = true
-	}
-	return more
 }
 
 func (s *saving) has(id string) bool {
@@ -264,6 +254,25 @@ func watchesIn(info string, process, poller int) (watches []watch) {
 	return watches
 }
 
+// checkEdges declines an epoll that could not be made to tell the same events. The kernel says only whether any waits to be told.
+func checkEdges(poller int, watches []watch) {
+	ready := must(unix.Poll([]unix.PollFd{{Fd: int32(poller), Events: unix.POLLIN}}, 0)) > 0
+	for _, w := range watches {
+		if w.Events&unix.EPOLLERR == 0 || ready && w.Events&unix.EPOLLET != 0 { // only one that is spent does not wait for errors
+			decline("an epoll has an event that it tells only once")
+		}
+	}
+}
+
+// dropEdges takes the events that came of watching files anew, from each epoll that had none.
+func (l *loaded) dropEdges(p *process) {
+	for _, d := range p.Descriptors {
+		if watches := l.Files[d.File].Watches; slices.ContainsFunc(watches, func(w watch) bool { return w.Events&unix.EPOLLET != 0 }) {
+			p.puppet.with(uint64(d.FD), func(fd int) { must(unix.EpollWait(fd, make([]unix.EpollEvent, len(watches)), 0)) })
+		}
+	}
+}
+
 // While a program is rebuilt, each of its processes has all its objects and descriptions on a shelf, above its own descriptors.
 
 func (l *loaded) objectFD(i int) uint64   { return l.shelf + uint64(i) }
@@ -320,9 +329,6 @@ func (l *loaded) fillShelf(p puppet) {
 			}
 			if f.Kind > ofObject {
 				must(unix.FcntlInt(uintptr(fd), unix.F_SETFL, f.Flags))
-			}
-			if f.Listed {
-				listRest(fd)
 			}
 			if f.Position != 0 && f.Kind <= ofObject {
 				must(unix.Seek(fd, f.Position, unix.SEEK_SET))
@@ -384,11 +390,14 @@ func (l *loaded) takeFiles(p puppet, own []descriptor) {
 		for _, held := range d.Locks {
 			p.lock(uint64(d.FD), held)
 		}
-		for _, w := range l.Files[d.File].Watches { // those are the descriptors of the first process that has it
+		if l.Files[d.File].watching { // the descriptors of the first process that has it
+			continue
+		}
+		for _, w := range l.Files[d.File].Watches {
 			event := unix.EpollEvent{Events: w.Events, Fd: int32(w.Data), Pad: int32(w.Data >> 32)}
 			p.call(unix.SYS_EPOLL_CTL, uint64(d.FD), unix.EPOLL_CTL_ADD, uint64(w.FD), p.put(bytesOf(&event)))
 		}
-		l.Files[d.File].Watches = nil
+		l.Files[d.File].watching = true
 	}
 }
 

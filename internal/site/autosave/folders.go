@@ -24,6 +24,7 @@ type entry struct {
 	// Given, if set, is the digest of a file that is as the program found it. The next machine has it there too.
 	Given   string
 	Content content
+	Order   order
 }
 
 type content struct {
@@ -105,7 +106,7 @@ func (s *saving) saveFolders() {
 	const mostEntries = 500_000
 	firsts := map[uint64]int{} // the entry of each inode's first name
 	s.walk(func(path string, stat unix.Statx_t) bool {
-		e := entry{Path: path, Mode: stat.Mode, Look: s.remember(stat)}
+		e := entry{Path: path, Mode: stat.Mode, Look: s.remember(stat), Order: s.orderOf(path, stat)}
 		if g, has := s.given[path]; has && g.stamp == stampOf(stat) && g.digest == digestOf(path, stat) {
 			e.Given = g.digest
 		}
@@ -226,6 +227,8 @@ func (l *loaded) finishFolders() {
 		}
 	}
 	for _, e := range l.Entries {
-		l.disguises.dress(lookOf(lstat(e.Path)), e.Look)
+		real := lookOf(lstat(e.Path))
+		l.disguises.dress(real, e.Look)
+		l.keepOrder(real, e.Order)
 	}
 }

@@ -24,10 +24,11 @@ type Keeper struct {
 	clocks    clocks
 	booted    int64 // the second at which the program's first machine did
 	disguises disguises
-	spent     map[int]*spent    // by process, before it was resumed
-	threads   map[int]usage     // likewise
-	started   map[int]int64     // by process, as /proc is to show it
-	texts     map[string]string // of /proc, as the program has begun to read them
+	listings  map[[2]uint64]*listing // by the real device and inode
+	spent     map[int]*spent         // by process, before it was resumed
+	threads   map[int]usage          // likewise
+	started   map[int]int64          // by process, as /proc is to show it
+	texts     map[string]string      // of /proc, as the program has begun to read them
 
 	inherited *limits
 	processes map[int]int // of each thread that has been looked up
@@ -45,7 +46,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	defer catch(&err)
 	k := &Keeper{
 		Config: cfg, began: time.Now(), booted: bootTime(), spent: map[int]*spent{}, threads: map[int]usage{}, started: map[int]int64{}, texts: map[string]string{},
-		processes: map[int]int{}, traits: map[int]traits{}, used: usedFiles{},
+		processes: map[int]int{}, traits: map[int]traits{}, used: usedFiles{}, listings: map[[2]uint64]*listing{},
 	}
 	for i, fd := range cfg.Logs {
 		k.logs[i] = statOf(fd, "", unix.AT_EMPTY_PATH).Ino

@@ -134,7 +134,7 @@ func (s *saving) saveMemory(p *process) {
 	for i := range p.Areas {
 		a := &p.Areas[i]
 		if strings.HasSuffix(a.Path, deleted) {
-			s.saveMapped(a, own.read)
+			s.saveMapped(p, a, own.read)
 		}
 		if a.Inherited {
 			ownPages(a, &p.Changes, own, parents)
@@ -149,8 +149,8 @@ func (s *saving) saveMemory(p *process) {
 }
 
 // saveMapped finds the file of an area that has lost its name. If no process has that open, what is mapped of it is all that can matter.
-func (s *saving) saveMapped(a *area, read func([]byte, uint64)) {
-	const most = 16 << 30 // to read a page of it may use one up
+func (s *saving) saveMapped(p *process, a *area, read func([]byte, uint64)) {
+	const most = 1 << 40
 	key := s.nameless(a.Path, a.device, a.inode)
 	if name := s.names[a.inode]; key.kind == onDisk && name != "" {
 		a.Path = name
@@ -166,15 +166,45 @@ func (s *saving) saveMapped(a *area, read func([]byte, uint64)) {
 	if taken == nil || taken[[2]uint64{a.Offset, size}] {
 		return
 	}
-	if !a.shared() || size > most || s.Memory > 0 && int64(size) > s.Memory {
+	if !a.shared() || size > most {
 		decline("the program has mapped %s", name)
 	}
 	taken[[2]uint64{a.Offset, size}] = true
 	var part windows
-	part.addRange(a.Offset, a.Offset+size)
+	if s.isMemory(key, name) {
+		part = p.residentPages(a)
+	} else {
+		part.addRange(a.Offset, a.Offset+size)
+	}
 	c := &s.Objects[a.Object].Content
 	c.Size = max(c.Size, int64(a.Offset+size))
 	c.Windows = append(c.Windows, s.store.keep(part, func(into []byte, at uint64) { read(into, at-a.Offset+a.From) }, nil)...)
+}
+
+// isMemory reports whether a file with no name has its pages there, so that to read one which it lacks would use one up.
+func (s *saving) isMemory(key objectKey, name string) bool {
+	var disk unix.Statfs_t
+	if key.kind == onDisk {
+		return unix.Statfs(s.Folders[0], &disk) == nil && disk.Type == unix.TMPFS_MAGIC
+	}
+	return name == "/dev/zero"+deleted || strings.HasPrefix(name, "/memfd:") || strings.HasPrefix(name, "[anon_shmem:")
+}
+
+// residentPages lists those that such a file has, by their offsets, whichever process has written them.
+func (p *process) residentPages(a *area) (all windows) {
+	for at := a.From; at < a.To; at += padSize * page {
+		size := min(a.To-at, padSize*page)
+		resident := ask[[padSize]byte](p.puppet, unix.SYS_MINCORE, at, size, p.puppet.pad)
+		for i := range size / page {
+			if resident[i]&1 != 0 {
+				all.add(a.Offset+at-a.From+i*page, false)
+			}
+		}
+	}
+	if slices.ContainsFunc(areasOf(p.ID), func(now area) bool { return now.From == a.From && now.own }) {
+		decline("some shared memory has been swapped out")
+	}
+	return all
 }
 
 // freePlace returns an address for a pad, where neither a blank process nor any that is to be made has anything.

@@ -31,6 +31,7 @@ type outsideFile struct {
 	Held   bool
 	Digest string // empty if it may differ
 	Look   look
+	Order  order
 }
 
 func within(path string, folders ...string) bool {
@@ -132,7 +133,7 @@ func (k *Keeper) checkTraits() {
 
 func (s *saving) saveOutside() {
 	s.eachUsed(func(f outsideFile, stat unix.Statx_t) {
-		f.Look = s.remember(stat)
+		f.Look, f.Order = s.remember(stat), s.orderOf(f.Path, stat)
 		s.Outside = append(s.Outside, f)
 	})
 }
@@ -147,6 +148,7 @@ func (l *loaded) checkOutside() {
 		}
 		if there {
 			l.disguises.dress(lookOf(s), want.Look)
+			l.keepOrder(lookOf(s), want.Order)
 		}
 	}
 }

@@ -99,6 +99,7 @@ func (k *Keeper) Resume(f *trace.Frozen) (err error) {
 	}
 	k.asProgram(l.finishFolders)
 	for _, p := range l.living() {
+		l.dropEdges(p)
 		q := p.puppet
 		for _, t := range p.Threads {
 			q.id = t.ID

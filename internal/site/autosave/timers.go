@@ -52,8 +52,27 @@ func waitingSignals(thread int, queue uint32) []signal {
 	return all[:n]
 }
 
+// checkTimers declines one that counts a thread's time, since the kernel does not say whose, and one that is counting the periods that it has missed.
+func (p *process) checkTimers(q puppet) {
+	const ofThread, code, timerID = 4, 2, 4
+	waiting := waitingSignals(p.ID, unix.PTRACE_PEEKSIGINFO_SHARED)
+	for _, t := range p.Threads {
+		waiting = append(waiting, waitingSignals(t.ID, 0)...)
+	}
+	for _, t := range timersOf(p.ID) {
+		if t.Clock == unix.CLOCK_THREAD_CPUTIME_ID || t.Clock < 0 && t.Clock&ofThread != 0 {
+			decline("a timer counts the time of one thread")
+		}
+		due := slices.ContainsFunc(waiting, func(s signal) bool { return s[code] == byTimer && s[timerID] == t.ID })
+		if due && ask[unix.ItimerSpec](q, unix.SYS_TIMER_GETTIME, uint64(t.ID), q.pad).Interval != (unix.Timespec{}) {
+			decline("the signal of a timer that repeats has not been taken")
+		}
+	}
+}
+
 // stopTimers notes what each has left, as at the moment since which the program has been still.
 func (p *process) stopTimers(q puppet, since time.Time) {
+	p.checkTimers(q)
 	for which := range p.Alarms {
 		p.Alarms[which] = ask[unix.Itimerval](q, unix.SYS_SETITIMER, uint64(which), q.put(make([]byte, 64))+32, q.pad)
 	}

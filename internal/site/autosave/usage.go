@@ -122,6 +122,20 @@ func (k *Keeper) waited(c *trace.Call, result int64) {
 	}
 }
 
+// limitsTime is for a call that names a resource in an argument, and its new limit in the next. The kernel would count only from a resume.
+func limitsTime(arg int) handler {
+	return handler{enter: func(k *Keeper, c *trace.Call) bool {
+		process := k.processOf(c.Thread)
+		if arg > 0 && int32(c.Args[0]) != 0 {
+			process = k.processOf(int(int32(c.Args[0])))
+		}
+		if limit, given := peek[uint64](c.Thread, c.Args[arg+1]); int32(c.Args[arg]) == unix.RLIMIT_CPU && given && limit != unix.RLIM_INFINITY && k.spent[process] != nil {
+			k.expose("has limited its processor time")
+		}
+		return false
+	}}.in()
+}
+
 // clockFile sorts the files of /proc and /sys that tell the time: into those that the keeper rewrites, and those that it cannot.
 func clockFile(path string) (rewritten, exposes bool) {
 	name := path[strings.LastIndexByte(path, '/')+1:]

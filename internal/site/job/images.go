@@ -211,7 +211,7 @@ func (w *watch) steerImages(ctx context.Context) error {
 		im.retry = time.Now().Add(firstRetry)
 		return err
 	case declined != nil:
-		im.backOff = max(min(2*im.backOff, a.ImageEvery(0)/retriesInInterval), firstRetry, 100*im.pause)
+		im.backOff = max(min(2*im.backOff, max(a.ImageEvery(0)/retriesInInterval, 100*im.pause)), firstRetry)
 		if notice {
 			im.backOff = firstRetry
 		}

@@ -95,7 +95,7 @@ func (m *mover) beginsAgain(cause string) {
 }
 
 func TestAResumedProgramHasAllThatItHad(t *testing.T) {
-	for _, program := range []string{"files", "family", "pools", "forks", "waits", "handler", "library"} {
+	for _, program := range []string{"files", "family", "pools", "forks", "edges", "waits", "handler", "library"} {
 		t.Run(program, func(t *testing.T) {
 			m := newMover(t, program)
 			m.b.Needs.Resources.MemoryBytes = 200 << 20
@@ -108,17 +108,21 @@ func TestAResumedProgramHasAllThatItHad(t *testing.T) {
 }
 
 func TestAProgramsFilesLookTheSameOnAnotherKindOfDisk(t *testing.T) {
-	m := newMover(t, "files")
-	m.leave()
-	host, err := sandbox.New(sandbox.Config{Dir: waittest.QuietDir(t), Mounts: []string{m.shown}}) // which is tmpfs, where there is one
-	must(t, err)
-	defer host.Close()
-	cfg := m.runner.cfg
-	cfg.Sandboxes, cfg.Dir = host, t.TempDir()
-	m.runner, err = NewRunner(cfg)
-	must(t, err)
-	defer m.runner.Close()
-	m.resumes()
+	for _, program := range []string{"files", "listings"} {
+		t.Run(program, func(t *testing.T) {
+			m := newMover(t, program)
+			m.leave()
+			host, err := sandbox.New(sandbox.Config{Dir: waittest.QuietDir(t), Mounts: []string{m.shown}}) // which is tmpfs, where there is one
+			must(t, err)
+			defer host.Close()
+			cfg := m.runner.cfg
+			cfg.Sandboxes, cfg.Dir = host, t.TempDir()
+			m.runner, err = NewRunner(cfg)
+			must(t, err)
+			defer m.runner.Close()
+			m.resumes()
+		})
+	}
 }
 
 func TestAResumedProgramGoesOnWithItsStreams(t *testing.T) {
@@ -163,14 +167,18 @@ func TestAProgramBeginsAgainIfItsImageCannotBeResumedExactly(t *testing.T) {
 }
 
 func TestAProgramThatFindsAClockWhichShowsTheGapBeginsAgain(t *testing.T) {
-	m := newMover(t, "unhidden")
-	m.leave()
-	m.beginsAgain("cannot hide a pause")
+	for _, program := range []string{"unhidden", "limits"} {
+		t.Run(program, func(t *testing.T) {
+			m := newMover(t, program)
+			m.leave()
+			m.beginsAgain("cannot hide a pause")
+		})
+	}
 }
 
 func TestAProgramWithStateThatIsNotOnTheListIsNotSavedAndGoesOn(t *testing.T) {
 	for program, cause := range map[string]string{
-		"network": "network socket", "watcher": "inotify", "folder": "listing /usr/bin", "segment": "System V", "reaper": "prctl 36",
+		"network": "network socket", "watcher": "inotify", "spent": "only once", "overrun": "repeats", "threadtimer": "one thread", "segment": "System V", "reaper": "prctl 36",
 		"limited": "processor time", "adjusted": "adjtimex", "terminal": "ptmx", "connected": "network connection",
 	} {
 		t.Run(program, func(t *testing.T) {

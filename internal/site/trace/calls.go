@@ -94,8 +94,8 @@ func (t *tracer) called(th *thread) bool {
 		t.refusal = fmt.Errorf("PTRACE_GET_SYSCALL_INFO, which came with Linux 5.3: %w", err)
 		t.abandon()
 	}
-	if err == nil && t.Companion != nil {
-		t.accompany(th, info, seccomp.Narrow(info.arch))
+	if err == nil && t.Companion != nil && !t.accompany(th, info, seccomp.Narrow(info.arch)) {
+		return true
 	}
 	if err != nil || int(info.index) >= len(calls()) {
 		return true

@@ -65,12 +65,18 @@ func (t *tracer) await(id int) unix.WaitStatus {
 	}
 }
 
-// accompany tells the companion of a call that a thread is about to make.
-func (t *tracer) accompany(th *thread, info callInfo, narrow bool) {
+// accompany tells the companion of a call that a thread is about to make, and reports whether it is to make that now.
+func (t *tracer) accompany(th *thread, info callInfo, narrow bool) bool {
 	c := &Call{Thread: th.id, Number: uint64(info.result), Args: info.args, From: info.from, Narrow: narrow}
 	if th.shared = nil; t.Companion.Called(c) {
 		th.shared = c
 	}
+	if c.Whole && t.frozen != nil { // an interrupt may be waiting for it already
+		th.shared = nil
+		putOff(th)
+		return false
+	}
+	return true
 }
 
 // shareResult follows the tracer's own work on a call that has returned.

@@ -33,8 +33,8 @@ func fileCalls() []call {
 		return unix.SYS_GETRANDOM, [6]uint64{address, size, first[2]}
 	}}
 	return []call{
-		verified(0, atPosition, call{names: strings.Fields("read"), awaits: readable, enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ)}.or((*tracer).read)}),
-		verified(0, atPosition, call{names: strings.Fields("readv"), awaits: readable, enter: (*tracer).mayBeFile, leave: uses(0)}),
+		verified(0, atPosition, call{names: strings.Fields("read"), awaits: readable, enter: (*tracer).mayBeFile, leave: finisher{list: oneBuffer, due: readsEndlessly, rest: restBy(unix.SYS_READ), plain: true}.or((*tracer).read)}),
+		verified(0, atPosition, call{names: strings.Fields("readv"), awaits: readable, enter: (*tracer).mayBeFile, leave: fills(listedBuffers).or(uses(0))}),
 		{names: strings.Fields("recvfrom"), awaits: readable, when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: receives(oneBuffer, 3, streamGoesOn(3)).or(leftUnread(oneBuffer, socketsCause(3)))},
 		{names: strings.Fields("recvmsg"), awaits: readable, when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: receives(messageBuffers, 2, plainMessage).or(leftUnread(messageBuffers, socketsCause(2)))},
 		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: random.or(leftUnread(firstBuffer, bySignal))},
@@ -44,7 +44,8 @@ func fileCalls() []call {
 		finished("sendto", sends(oneBuffer, 3), seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
 		{names: strings.Fields("sendto"), when: []seccomp.Test{seccomp.Is(5, restMark)}},
 		finished("sendmsg", sends(messageBuffers, 2), seccomp.Not(seccomp.Has(2, unix.MSG_DONTWAIT))),
-		verified(0, atOffset, call{names: strings.Fields("pread64 preadv preadv2"), leave: uses(0)}),
+		verified(0, atOffset, call{names: strings.Fields("pread64"), leave: fills(oneBuffer).or(uses(0))}),
+		verified(0, atOffset, call{names: strings.Fields("preadv preadv2"), leave: fills(listedBuffers).or(uses(0))}),
 		{names: strings.Fields("fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
 		verified(1, atPointer(2), call{names: strings.Fields("sendfile sendfile64"), enter: mutesForSocket(0), leave: uses(0, 1)}),
 		verified(0, atPointer(1), call{names: strings.Fields("copy_file_range splice"), enter: mutesForSocket(2), leave: uses(2, 0)}),

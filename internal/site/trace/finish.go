@@ -43,8 +43,8 @@ type finisher struct {
 	rest func(first [6]uint64, address, size uint64) (number uint64, args [6]uint64)
 	// The filter passes some calls by if they are for less than least bytes, so those repeat some.
 	least uint64
-	// writes says that rest is a plain write, which Notes can hold.
-	writes bool
+	// plain says that rest is a plain read or write, which Notes can hold.
+	plain bool
 }
 
 // restBy is for a call that takes a file and a buffer.
@@ -55,7 +55,12 @@ func restBy(number uint64) func([6]uint64, uint64, uint64) (uint64, [6]uint64) {
 }
 
 func writes(list buffers) finisher {
-	return finisher{list: list, due: waitsForItsReader, rest: restBy(unix.SYS_WRITE), writes: true}
+	return finisher{list: list, due: waitsForItsReader, rest: restBy(unix.SYS_WRITE), plain: true}
+}
+
+// fills is for read's kin. A file that gives whatever is asked of it has no offsets.
+func fills(list buffers) finisher {
+	return finisher{list: list, due: func(th *thread) bool { return isEndless(th.file(th.int(0))) }, rest: restBy(unix.SYS_READ), plain: true}
 }
 
 // restMark has the filter stop at the rest of a send, however small. It is the length of an address that is not given.

@@ -198,11 +198,12 @@ type Notes struct {
 	// Wait is set if the thread is to go on with a wait that has so much time Left.
 	Wait *[6]uint64
 	Left time.Duration
-	// Write is set if the tracer is finishing one for it.
-	Write *writeNotes
+	// Rest is set if the tracer is finishing a read or a write for it.
+	Rest *restNotes
 }
 
-type writeNotes struct {
+type restNotes struct {
+	Number      uint64
 	Registers   registers
 	First, Next [6]uint64
 	Buffers     []uint64
@@ -215,14 +216,15 @@ func (f *Frozen) Notes(id int) (n Notes, _ error) {
 	if limit := f.t.processOf(id).cramped; limit != "" {
 		return n, errors.New("a process has met this machine's limit of " + limit)
 	}
-	if th.remainder != nil || th.finishing != nil && (th.finishing.limit != 0 || !th.finishing.how.writes) {
-		return n, errors.New("a thread is in the middle of a read or a send")
+	if th.remainder != nil || th.finishing != nil && (th.finishing.limit != 0 || !th.finishing.how.plain) {
+		return n, errors.New("a thread is in the middle of a send, a receive or getrandom")
 	}
 	if w := th.wait; w.again && !w.endless {
 		n.Wait, n.Left = &w.args, w.deadline.Sub(f.since)
 	}
 	if w := th.finishing; w != nil {
-		n.Write = &writeNotes{w.registers, w.first, w.next, w.buffers, w.done}
+		number, _ := w.how.rest(w.first, 0, 0)
+		n.Rest = &restNotes{number, w.registers, w.first, w.next, w.buffers, w.done}
 	}
 	return n, nil
 }
@@ -234,7 +236,7 @@ func (f *Frozen) Adopt(id int, n Notes) {
 	if n.Wait != nil {
 		th.wait = timedWait{args: *n.Wait, deadline: f.since.Add(n.Left), again: true}
 	}
-	if w := n.Write; w != nil {
-		th.finishing = &finishing{how: writes(oneBuffer), registers: w.Registers, first: w.First, next: w.Next, buffers: w.Buffers, done: w.Done}
+	if w := n.Rest; w != nil {
+		th.finishing = &finishing{how: finisher{rest: restBy(w.Number), plain: true}, registers: w.Registers, first: w.First, next: w.Next, buffers: w.Buffers, done: w.Done}
 	}
 }

@@ -41,6 +41,17 @@ func wasSending(th *thread) bool {
 		isRestart(int64(int32(regs.Rax))) && (regs.Rbx == sendto || regs.Rbx == sendmsg || regs.Rbx == sendmmsg)
 }
 
+// putOff has a thread skip the call at which it is stopped, and then come to it again.
+func putOff(th *thread) {
+	const instruction = 2
+	var regs registers
+	if regs.save(th) {
+		number := regs.Orig_rax
+		regs.Orig_rax, regs.Rip = ^uint64(0), regs.Rip-instruction
+		regs.giveResult(th, number)
+	}
+}
+
 // setArgument changes one of a call at which a thread is stopped.
 func setArgument(th *thread, arg int, value uint64) {
 	var regs unix.PtraceRegs

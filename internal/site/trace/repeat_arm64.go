@@ -18,6 +18,9 @@ func cannotRepeat(th *thread) bool {
 
 func repeatConnect(*thread, func(int) bool) {}
 
+// putOff is not needed, since no program has a companion.
+func putOff(*thread) {}
+
 func wasSending(*thread) bool { return false }
 
 // registers are those of a thread whose call has returned.

@@ -164,7 +164,7 @@ func socketsCause(flags int) func(*thread) cause {
 
 // isEndless reports whether a file gives whatever is asked of it.
 func isEndless(path string) bool {
-	return path == "/dev/urandom" || path == "/dev/random" || path == "/dev/zero"
+	return path == "/dev/urandom" || path == "/dev/random" || path == "/dev/zero" || path == "/dev/full"
 }
 
 // interrupted follows a signal, which the thread is to get if it is admitted.

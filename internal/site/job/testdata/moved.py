@@ -237,6 +237,40 @@ def over_root():
     assert ask(3013, handle + struct.pack(">QI", 3, 3)) == b"345" and ask(3010, data=url.path.encode()) != handle
 
 
+def listings():
+    os.mkdir("d")
+    for i in range(3000):
+        open(f"d/{i * 7 % 3000}", "w").close()
+    before, under_way = os.listdir("d"), os.scandir("d")
+    seen = [next(under_way).name]
+    yield
+    assert os.listdir("d") == before == seen + [e.name for e in under_way]
+    open("d/new", "w").close()
+    assert [name for name in os.listdir("d") if name != "new"] == before and "new" in os.listdir("d")
+    for e in os.scandir("d"):
+        os.remove(e)
+    os.rmdir("d")
+
+
+def edges():
+    poller, (r, w) = select.epoll(), os.pipe()
+    poller.register(r, select.EPOLLIN | select.EPOLLET)
+    os.write(w, b"x")
+    assert poller.poll(0)
+    sparse = [mmap.mmap(-1, 150 << 20) for _ in range(3)]  # of which the job could not hold two
+    if os.fork() == 0:
+        sparse[1][100 << 20] = 1
+        os._exit(0)
+    os.wait()
+    yield
+    assert not poller.poll(0) and os.write(w, b"y") and poller.poll(0) and sparse[1][100 << 20] == 1
+
+
+def limits():
+    yield
+    resource.setrlimit(resource.RLIMIT_CPU, (999, 999))
+
+
 def library():
     version = open(shown + "/library").read()
     yield
@@ -255,13 +289,21 @@ def holds(make):
     return program
 
 
-def listing():
-    names = os.scandir("/usr/bin")
-    next(names)
-    return names
+def timer(clock, nanoseconds):
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGALRM})
+    libc.syscall(222, clock, None, ctypes.byref(made := ctypes.c_int()))
+    libc.syscall(223, made, 0, (ctypes.c_long * 4)(0, nanoseconds, 0, nanoseconds), None)
+    time.sleep(0.01)
 
 
-network, watcher, folder = holds(socket.socket), holds(libc.inotify_init), holds(listing)
+def once():
+    poller, (r, w) = select.epoll(), os.pipe()
+    poller.register(w, select.EPOLLOUT | select.EPOLLONESHOT)
+    return poller.poll(), poller
+
+
+network, watcher, spent = holds(socket.socket), holds(libc.inotify_init), holds(once)
+overrun, threadtimer = holds(lambda: timer(1, 1_000_000)), holds(lambda: timer(3, 0))
 segment, reaper = holds(lambda: libc.shmget(0, 4096, 0o600)), holds(lambda: libc.prctl(36, 1, 0, 0, 0))
 limited, adjusted = holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))), holds(lambda: libc.adjtimex(ctypes.create_string_buffer(512)))
 terminal = holds(os.openpty)

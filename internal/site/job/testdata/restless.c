@@ -88,6 +88,13 @@ static void *reads(void *fds) {
   return 0;
 }
 
+static void *fills(void *) {
+  char *bytes = malloc(10 * size);
+  for (int zero = open("/dev/zero", O_RDONLY), random = open("/dev/urandom", O_RDONLY); !over; usleep(2000))
+    assert(pread(zero, bytes, 10 * size, 0) == 10 * size && readv(random, &(struct iovec){bytes, size}, 1) == size);
+  return 0;
+}
+
 static void *brief(void *code) { return code; }
 
 static void *forks(void *) {
@@ -110,9 +117,9 @@ int main(int, char **args) {
   sigprocmask(SIG_BLOCK, &own, 0);
   signal(SIGALRM, count), signal(SIGRTMIN, count);
   assert(!pipe(ends[0]) && !socketpair(AF_UNIX, SOCK_STREAM, 0, ends[1]));
-  void *(*work[])(void *) = {writes, writes, reads, reads, clocks, sleeps, forks};
-  pthread_t threads[7];
-  for (int i = 0; i < 7; i++) pthread_create(&threads[i], 0, work[i], ends[i % 2]);
+  void *(*work[])(void *) = {writes, writes, reads, reads, clocks, sleeps, forks, fills};
+  pthread_t threads[8];
+  for (int i = 0; i < 8; i++) pthread_create(&threads[i], 0, work[i], ends[i % 2]);
   timer_t timer;
   assert(!timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN}, &timer));
   for (int i = 0; i < atoi(args[1]); i++) { // each signal comes once, and not early
@@ -122,6 +129,6 @@ int main(int, char **args) {
     assert(sigsuspend(&none) && handled == i + 1 && now(CLOCK_MONOTONIC) >= end);
   }
   over = 1;
-  for (int i = 0; i < 7; i++) pthread_join(threads[i], 0);
+  for (int i = 0; i < 8; i++) pthread_join(threads[i], 0);
   puts("ok");
 }
