@@ -133,6 +133,9 @@ func (s *server) repairBacklog(ctx context.Context) error {
 			return false
 		})
 		err := repair{s, v, copies, false}.batch(ctx, ids, func(i int, left *entry) {
+			if left == nil && v.inGrace() { // the store that is away may have a copy too, and no survey follows its return
+				left = &entry{id: ids[i]}
+			}
 			if left != nil {
 				left.tries, left.owner = entries[i].tries+1, entries[i].owner
 				left.due = time.Now().Add(min(retryAfter<<min(left.tries, 16), s.Directory().Lease()/2))

@@ -297,3 +297,17 @@ func TestAStoreIsToldOfASurplusCopyThatItsOwnSurveyMissed(t *testing.T) {
 	g.client.Mend(t.Context(), token, []*api.Node{g.Directory().Node(keepers[0].Name)}, []packs.ID{{Key: all[0].Object, Hash: p.Hash}})
 	g.awaitCopies(2, all)
 }
+
+func TestACopyMadeWhileAStoreRestartsIsCountedAgainOnceItIsBack(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 2}, anyAddress, patient(Config{}), "s0", "s1", "s2")
+	g.deciding(allow)
+	all := g.putMany(1, 1)
+	waittest.Until(t, "the first surveys", g.surveyed)
+	keepers, p := g.holders(all[0]), output(all[0].Object).Parcel(t)
+	keepers[1].stop()
+	g.client.Mend(t.Context(), keepers[0].Token(auth.Store), []*api.Node{g.Directory().Node(keepers[0].Name)}, []packs.ID{{Key: all[0].Object, Hash: p.Hash}})
+	g.awaitCopies(2, all)
+	g.start(keepers[1])
+	g.awaitCopies(2, all)
+}
