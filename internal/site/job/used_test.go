@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,6 +115,7 @@ func TestAnInputIsReadAgainOnlyIfTheTracerCouldNotCheckIt(t *testing.T) {
 	needsPython(t)
 	for read, again := range map[string]bool{
 		"os.read(f, 9); os.pread(f, 5, 3); os.sendfile(1, f, None, 2)": false,
+		"os.lseek(f, 1, os.SEEK_DATA); os.lseek(f, 1, os.SEEK_HOLE)":   false,
 		"mmap.mmap(f, 0, prot=mmap.PROT_READ)[:]":                      true,
 	} {
 		t.Run(read, func(t *testing.T) {
@@ -125,6 +127,35 @@ func TestAnInputIsReadAgainOnlyIfTheTracerCouldNotCheckIt(t *testing.T) {
 			} else {
 				o.ends(api.Outcome_OUTCOME_SUCCEEDED, "")
 			}
+		})
+	}
+}
+
+// The program gets wrong bytes with no read that the tracer could hold to the input's sums.
+func TestRotInAnInputIsFoundThoughNoReadOfItShowsThat(t *testing.T) {
+	needsPython(t)
+	const size = 100_000
+	hollow := func(path string) error {
+		was, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(os.Chmod(path, 0o644), os.Truncate(path, 0), os.Truncate(path, size), os.Chmod(path, was.Mode()), os.Chtimes(path, was.ModTime(), was.ModTime()))
+	}
+	python := func(code string) string {
+		return `python3 -c 'import fcntl, os, struct, sys; f = os.open(sys.argv[1], 0); ` + code + `' $1`
+	}
+	for name, read := range map[string]string{
+		"it seeks data":       python("os.lseek(f, 0, os.SEEK_DATA)"),
+		"it seeks a hole":     python("os.lseek(f, 0, os.SEEK_HOLE)"),
+		"it asks for extents": python(`fcntl.ioctl(f, 0xC020660B, struct.pack("QQ4I", 0, 1 << 20, 0, 0, 0, 0))`),
+		"an overlay gives it another inode": `mkdir m e; unshare -rm sh -c 'mount -t tmpfs t e && mount -t overlay o -o xino=on,lowerdir=e:${0%/*} m && cat m/a' $1 ||
+			cat $1`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, b := newTracedRotting(t), shell(pause+"("+read+") >/dev/null 2>&1; true", "{input}")
+			b.Inputs = []*api.Input{r.input("a", strings.Repeat("a", size))}
+			r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(size, hollow) }).ends(machineAtFault, changedOnDisk)
 		})
 	}
 }

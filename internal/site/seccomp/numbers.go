@@ -4,6 +4,7 @@ package seccomp
 // newfstatat stands for fstatat64 too.
 func numbers() map[string][4]int {
 	return map[string][4]int{
+		"_llseek":                {-1, 140, -1, 140},
 		"accept":                 {43, -1, 202, 285},
 		"accept4":                {288, 364, 242, 366},
 		"access":                 {21, 33, -1, 33},
@@ -49,6 +50,7 @@ func numbers() map[string][4]int {
 		"kill":                   {62, 37, 129, 37},
 		"link":                   {86, 9, -1, 9},
 		"linkat":                 {265, 303, 37, 330},
+		"lseek":                  {8, 19, 62, 19},
 		"lstat":                  {6, 107, -1, 107},
 		"lstat64":                {-1, 196, -1, 196},
 		"memfd_create":           {319, 356, 279, 385},

@@ -43,7 +43,10 @@ type placeState struct {
 
 func usedCalls() []call {
 	return []call{{names: strings.Fields("mount pivot_root chroot open_tree open_tree_attr fsopen"), enter: func(t *tracer, _ *thread) bool {
-		t.unlisted("the program changes its mounts")
+		const why = "the program changes its mounts"
+		if t.unlisted(why); t.Sums != "" {
+			t.tell(Unchecked, why) // an overlay may give an input another inode
+		}
 		return false
 	}}}
 }

@@ -20,6 +20,7 @@ import (
 //
 // The invariant: unless Unchecked has been told, every byte that a program has got of a file with sums has been held to them.
 // The caller then need not read the file again. A map, or a read from a place that is in doubt, is Unchecked.
+// So is word of a hole, for which a program takes zeros with no read: a disk that has lost some blocks may give that.
 
 // block is how many bytes have one sum.
 const block = 16 << 10
@@ -69,7 +70,19 @@ func SumsName(path string) (string, error) {
 }
 
 func verifyCalls() []call {
+	const listExtents = 0xC020660B // FS_IOC_FIEMAP
+	mayTellOfHoles := func(names string, when seccomp.Test) call {
+		return call{names: strings.Fields(names), scope: scope{inputs: true}, when: []seccomp.Test{when}, enter: func(t *tracer, th *thread) bool {
+			if in := t.inputAt(th, th.int(0)); in != nil && !in.solid() {
+				t.tell(Unchecked, "a hole")
+			}
+			return false
+		}}
+	}
 	return []call{
+		mayTellOfHoles("lseek", seccomp.AtLeast(2, unix.SEEK_DATA)),
+		mayTellOfHoles("_llseek", seccomp.AtLeast(4, unix.SEEK_DATA)),
+		mayTellOfHoles("ioctl", seccomp.Is(1, listExtents)),
 		// These come before the rule for a site's limit on memory, and so do its work too. An i386 program's mmap has its arguments in memory.
 		{names: strings.Fields("mmap mmap2"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Not(seccomp.Has(3, unix.MAP_ANONYMOUS))}, enter: func(t *tracer, th *thread) bool {
 			if th.narrow || t.inputAt(th, th.int(4)) != nil {
@@ -130,6 +143,12 @@ func (t *tracer) openInput(id identity, link string) error {
 		return errSwapped
 	}
 	return nil
+}
+
+// solid reports whether the file system has data for all of the file.
+func (in *input) solid() bool {
+	hole, _ := unix.Seek(in.file, 0, unix.SEEK_HOLE) // or the file is empty
+	return max(hole, 0) == int64(in.size)
 }
 
 // position returns that of a thread's open file, or a negative one.
