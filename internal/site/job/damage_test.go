@@ -34,9 +34,9 @@ type rotting struct {
 	dirs []string
 }
 
-func newRotting(t *testing.T) *rotting {
+func newRotting(t *testing.T, change ...func(*sandbox.Config, *Config)) *rotting {
 	r := &rotting{}
-	r.machine = newMachine(t, func(box *sandbox.Config, cfg *Config) { r.dirs = []string{box.Dir, cfg.Dir} })
+	r.machine = newMachine(t, append(change, func(box *sandbox.Config, cfg *Config) { r.dirs = []string{box.Dir, cfg.Dir} })...)
 	return r
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/job/local"
 )
 
@@ -58,6 +59,30 @@ func TestNothingMadeFromDamagedSoftwareIsKept(t *testing.T) {
 			r.run(b).gives(right)
 		})
 	}
+}
+
+// The pilot cannot know what an untraced program has read, so damage counts though this one reads nothing.
+func TestNothingIsKeptOfAnUntracedRunBesideDamage(t *testing.T) {
+	for name, how := range map[string]func(string) error{"write": overwrite, "rot": rot, "delete": os.Remove} {
+		t.Run("software, "+name, func(t *testing.T) {
+			r, b := newRotting(t, untraced), shell(pause)
+			if err := r.runner.cfg.Sandboxes.Isolation(); err != nil {
+				t.Skip(err)
+			}
+			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
+			r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(13, how) }).ends(machineAtFault, local.ErrDamaged.Error())
+			b.Program.Command[2] = "cat /opt/env/table"
+			r.run(b).gives(map[string]string{"stdout": "thirteen long"})
+		})
+	}
+	t.Run("an input", func(t *testing.T) {
+		r, b := newRotting(t, untraced), shell(pause, "{input}")
+		r.keepInputs(1<<20, time.Minute)
+		b.Inputs = []*api.Input{r.input("a", strings.Repeat("a", 777))}
+		r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(777, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+		b.Program.Command[2] = "head -c 1 $1"
+		r.run(b).gives(map[string]string{"stdout": "a"})
+	})
 }
 
 func TestNothingMadeFromARottenInputIsKept(t *testing.T) {
@@ -121,7 +146,11 @@ func TestNothingIsKeptOfASliceWithRotInAnInputThatTheNextReadsToo(t *testing.T) 
 }
 
 func TestASliceDoesNotWaitForItsInputToBeReadAgain(t *testing.T) {
-	m, b := newMachine(t, untraced), shell(pause, "{slice}", "{input}")
+	eachWayToRead(t, sliceDoesNotWait)
+}
+
+func sliceDoesNotWait(m *machine, read string) {
+	t, b := m.t, shell("input=$2; "+pause+read, "{slice}", "{input}")
 	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
 	var resume func()
 	var stuck *time.Timer
@@ -137,19 +166,33 @@ func TestASliceDoesNotWaitForItsInputToBeReadAgain(t *testing.T) {
 	}).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
 }
 
+func (r *rotting) reclaimWhileReadsStall(b *api.Binding) {
+	given, deadline := make(chan struct{}), time.Time{}
+	r.runDisturbed(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}, func(a *Attempt) {
+		r.t.Cleanup(a.runner.store.StallReads())
+		deadline = time.Now().Add(2 * time.Second)
+		close(given)
+	}).ends(reclaimedOutcome, "reclaimed")
+}
+
 func TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead(t *testing.T) {
 	r := newTracedRotting(t)
 	warm, b := shell("cat /opt/env/table >/dev/null"), saving("cat /opt/env/table >/dev/null; "+counter, 600)
 	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": strings.Repeat("x", 100_000), "unused": "thirteen long"})}
 	warm.Software = b.GetSoftware()
 	r.run(warm).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
-	given, deadline := make(chan struct{}), time.Time{}
-	r.runDisturbed(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}, func(a *Attempt) {
-		t.Cleanup(a.runner.store.StallReads())
-		deadline = time.Now().Add(2 * time.Second)
-		close(given)
-	}).ends(reclaimedOutcome, "reclaimed")
+	r.reclaimWhileReadsStall(b)
 	if r.saved == nil {
 		t.Error("the save has waited for a read, which outlasts the notice")
 	}
+}
+
+func TestASaveOnNoticeOfAnUntracedProgramIsKeptThoughItsSoftwareIsSlowToRead(t *testing.T) {
+	r, b := newRotting(t, untraced), saving(counter, 600)
+	if err := r.runner.cfg.Sandboxes.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
+	r.reclaimWhileReadsStall(b)
+	bugtest.Shows(t, r.saved == nil, "2105: the save waits for the read, which outlasts the notice", "a save")
 }

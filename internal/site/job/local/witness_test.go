@@ -48,6 +48,21 @@ func TestAFileIsReadAgainOnlyOnceAPageHasLeftMemory(t *testing.T) {
 	}
 }
 
+func TestAGuardPassesANewLinkAndFindsWhatOnlyTheBytesShow(t *testing.T) {
+	dir := t.TempDir()
+	name := filepath.Join(dir, "file")
+	must(t, cmp.Or(os.WriteFile(name, []byte("bytes"), 0o644), os.Symlink("file", dir+"/link")))
+	g, err := emptyStore(t, 0).guardTree(dir, nil)
+	must(t, err)
+	must(t, cmp.Or(os.Link(name, t.TempDir()+"/shared"), g.checkAll(now(), true), rot(name)))
+	info, err := os.Stat(name)
+	must(t, err)
+	g.byPath[name].changed.Store(ctime(info))
+	if err := g.checkAll(now(), true); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAWitnessDoesNotHideAWrite(t *testing.T) {
 	s := emptyStore(t, 0)
 	s.Spare(memoryShare * watchedSize)
