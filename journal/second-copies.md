@@ -71,3 +71,15 @@ The other links spend 0.68 of the night on second copies, and would otherwise be
 | 15 | 0.87 | 1.26 |
 
 So the stampede still moves more than it must, and **misses its aim of 1.12**. To reach it, other regions would have to run all the jobs of a few files, and not some jobs of many, which goes against the users' order.
+
+## An output's third copy
+
+Where a region has two stores, an output commits there and its third copy then crosses the link. The model had told the planner that such a region keeps its outputs, and a real leader that it does not. Neither is right.
+
+| Such a region is taken to | `skims`, eight seeds: last commit | Last delivery | A lone region behind a slow link: last commit, s |
+|---|---|---|---|
+| Keep them, as the model had it | 1.07 | 2.06 | 10 |
+| Send them before they are safe, as the dispatcher had it | 1.24 | 1.28 | 100 |
+| **Commit them, and then send them** | 1.23 | 1.28 | **10** |
+
+So the planner now prices that copy, but holds no slot for it. The bounds do not count it, which is why `skims` has risen from 1.09.

@@ -30,7 +30,7 @@ func (w *world) newScheduler() (err error) {
 	}
 	for _, r := range w.regions {
 		if r.keeps() {
-			w.sched.SetKeeps(r.name, true)
+			w.sched.SetKeeps(r.name, true, w.spills(r))
 		}
 	}
 	return nil

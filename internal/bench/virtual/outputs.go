@@ -68,15 +68,17 @@ func (w *world) upload(a *attempt) {
 }
 
 // sendOn takes an output that is only in its region over the link, once, if it is to be delivered or its third copy has no store there.
-// A replay on one machine keeps two copies.
 func (w *world) sendOn(a *attempt, by *store) {
 	switch bytes, r := float64(w.Output(a.job.Job)), a.pilot.region; {
 	case a.job.Deliver:
 		deliver(w, bytes, r, by)
-	case len(r.stores) < placement.Usual && !w.AsReplayed:
+	case w.spills(r):
 		by.copiers.take(func(endTurn func()) { pourOrDo(bytes, endTurn, r.out) })
 	}
 }
+
+// spills reports whether r has too few stores for all of an output's copies. A replay on one machine keeps two.
+func (w *world) spills(r *region) bool { return len(r.stores) < placement.Usual && !w.AsReplayed }
 
 func deliver(w *world, bytes float64, from *region, by *store) {
 	w.undelivered++

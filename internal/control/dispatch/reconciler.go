@@ -241,7 +241,8 @@ func (r *reconciler) sweep() {
 	r.noteFetches(nodes, stuckLeases*r.lease())
 	r.health.Stores = health.SurveyStores(nodes)
 	for _, region := range r.dir.GetLayout().GetRegions() {
-		r.sched.SetKeeps(region.GetName(), placement.Of(r.dir).Keeps(nodes, region.GetName()))
+		name := region.GetName()
+		r.sched.SetKeeps(name, placement.Policy{Copies: placement.Least}.Keeps(nodes, name), !placement.Of(r.dir).Keeps(nodes, name))
 	}
 	// A region that is cut off works on with its stores.
 	r.backlog.watchStores(slices.DeleteFunc(slices.Clone(nodes), func(n *api.NodeState) bool { return !(returns{r}).hasSpoken(n.GetNode().GetRegion()) }))

@@ -39,7 +39,7 @@ type attemptEvents interface {
 
 type decisions interface {
 	Configure(schedule.Config) error
-	SetKeeps(region string, keeps bool)
+	SetKeeps(region string, keeps, spills bool)
 	Limit(jobs map[string]int)
 	Advance(now float64)
 	Due() float64

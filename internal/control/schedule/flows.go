@@ -6,10 +6,12 @@ import (
 	"example.org/tess/internal/control/schedule/state"
 )
 
-// SetKeeps says whether a region's outputs are committed on its own stores, so that only deliveries take its way out.
-func (s *Scheduler) SetKeeps(region string, keeps bool) {
+// SetKeeps says whether a region's outputs are committed on its own stores, and if so whether it has too few of those for every copy.
+// Unless it spills them so, only deliveries take its way out.
+func (s *Scheduler) SetKeeps(region string, keeps, spills bool) {
 	if keeps || slices.ContainsFunc(s.state.Regions, func(r *state.Region) bool { return r.Name == region }) { // each known region costs memory for each job
-		s.state.Region(region).Keeps = keeps
+		r := s.state.Region(region)
+		r.Keeps, r.Spills = keeps, spills
 	}
 }
 
@@ -80,7 +82,7 @@ func (s *Scheduler) settleOutput(v *state.Run, finished *Usage) {
 		}
 	case !r.Keeps:
 		s.stager.Uploaded(r, v.Output)
-	case j.Task.Delivered:
+	case j.Task.Delivered || r.Spills:
 		s.state.Send(r, v.Output)
 		s.stager.Uploaded(r, v.Output)
 	}

@@ -118,15 +118,15 @@ func TestJobsGoOnStartingWhileNoUploadGetsThrough(t *testing.T) {
 	}
 }
 
-func TestOnlyDeliveriesCountInARegionThatKeepsItsOutputs(t *testing.T) {
-	for delivered, want := range map[bool][2]int{false: {480, 520}, true: {60, 170}} {
+func TestOnlyDeliveriesAndFurtherCopiesCountInARegionThatKeepsItsOutputs(t *testing.T) {
+	for leaves, want := range map[string][2]int{"nothing": {480, 520}, "delivery": {60, 170}, "copy": {60, 170}} {
 		u := newUplinks(t, Config{Links: map[string]float64{"thin": 5e5}}, map[string]float64{"fast": 1e9, "thin": 1e9}, "fast", "thin")
-		u.SetKeeps("thin", true)
-		u.write(Task{User: "u", Delivered: delivered}, 1000, 4e5)
+		u.SetKeeps("thin", true, leaves == "copy")
+		u.write(Task{User: "u", Delivered: leaves == "delivery"}, 1000, 4e5)
 		u.play(1000)
 		thin := len(slices.DeleteFunc(u.running, func(b Binding) bool { return u.regions[b.Pilot] != "thin" }))
 		if thin < want[0] || thin > want[1] {
-			t.Errorf("delivered: %t; %d jobs ran behind the thin link, want %v", delivered, thin, want)
+			t.Errorf("%s leaves; %d jobs ran behind the thin link, want %v", leaves, thin, want)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 // regionFlows is what is known of the bytes that a region's jobs read and write.
 type regionFlows struct {
 	Keeps    bool // its outputs are committed on its own stores
+	Spills   bool // but a further copy of each then leaves it
 	traffic  traffic
 	serves   map[string]float64 // what each of its caches can send in a second
 	serving  float64            // what they all can; 0 is unknown
@@ -91,7 +92,7 @@ func (s *Grid) wayOut(r *Region) pipe {
 	waiting := float64(r.uploads.waiting)
 	if rate := r.uploads.rate(s.Now); rate > 0 && waiting > max(rate*s.Length/2, 2*out.queue) {
 		out.rate, out.queue = min(rate, cmp.Or(r.outLimit, Never)), waiting
-	} else if r.Keeps {
+	} else if r.Keeps && !r.Spills {
 		out.flow = balance.Delivered
 	}
 	out.queue += r.merges[out.flow]
