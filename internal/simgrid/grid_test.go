@@ -59,6 +59,7 @@ type grid struct {
 	admin    *client.Client
 	settling turn.Lock
 	listing  turn.Lock // read while a dataset is added
+	sick     string    // a pilot on which programs take ten times as long
 	oneSave  bool      // no fault excuses the loss of more
 
 	mu      sync.Mutex

@@ -64,7 +64,11 @@ func (r *runner) Run(ctx context.Context, cmd sandbox.Command) (result sandbox.R
 
 // work computes for some seconds, of which none passes while the pilot holds the program.
 func (p *program) work(seconds string) error {
-	for left := must(time.ParseDuration(seconds + "s")); left > 0; {
+	left := must(time.ParseDuration(seconds + "s"))
+	if sick := p.grid.sick; sick != "" && strings.Contains(p.box.Work(), sick) {
+		left *= 10
+	}
+	for left > 0 {
 		began, allowed := time.Now(), left
 		if !p.Until.IsZero() {
 			allowed = max(min(left, time.Until(p.Until)), 0)

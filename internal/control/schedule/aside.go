@@ -10,7 +10,7 @@ import (
 
 // A region that is away is taken to be working through its stock, and on the attempts that it had. Those jobs leave the window, so
 // that no link or slot is spent on them, and come back only as the other regions run out of work, or when they would end the night.
-// A small task is never set aside: somebody waits for it, and running it twice costs little. Unlike its place in the order, its size
+// A small task is not set aside, but for jobs that are far on: somebody waits for it, and running it twice costs little. Unlike its place in the order, its size
 // is known to every leader.
 
 // graceLeases is how long none comes back.
@@ -61,7 +61,8 @@ func (ss *Stocks) enter(t *state.Task, unit Job) {
 		return
 	}
 	st := ss.of(s.state.Region(unit.Region))
-	if ss.awaited(st) && !t.Small() {
+	begun := slices.Max(append([]float64{unit.Done}, unit.Lost...)) > s.state.Length
+	if ss.awaited(st) && (!t.Small() || begun) {
 		a := ss.setAside(st, s.boundJob(t.Task, unit, func(*state.Job) {}))
 		if !unit.Untried {
 			a.unit = new(unit)
@@ -167,7 +168,7 @@ func (ss *Stocks) releaseLate(st *stock) {
 	}
 	st.judged = g.Now
 	for _, a := range st.aside {
-		if g.Estimate(a.Job); float64(a.Length) > g.Remaining() && !ss.leads(st, a) {
+		if g.Estimate(a.Job); (float64(a.Length) > g.Remaining() || a.Task.Small()) && !ss.leads(st, a) {
 			ss.release(a)
 		}
 	}

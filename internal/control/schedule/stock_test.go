@@ -106,16 +106,16 @@ func TestOnlyAJobThatIsExpectedToEndLastLeavesAStockEarly(t *testing.T) {
 }
 
 func TestALongJobKeepsItsLeadInARegionThatIsAwayWhileThereIsOtherWork(t *testing.T) {
-	for others, kept := range map[int]bool{10: true, 0: false} {
+	for _, c := range []struct{ others, jobs, kept int }{{10, 30, 30}, {10, 1, 1}, {0, 1, 0}} {
 		g, a, _ := stockedRig(t)
 		g.RemovePilot(a)
 		g.Stocks().SetAway("a", true)
-		if others > 0 {
-			g.submit(Task{User: "other"}, many(others, reading(1))...)
+		if c.others > 0 {
+			g.submit(Task{User: "other"}, many(c.others, reading(1))...)
 		}
-		task := g.submit(Task{User: "u"}, many(30, Job{Region: "a", Estimate: 20_000, Interrupted: 1})...)
-		if g.letPass(30); (g.tasks[task].Aside == 30) != kept {
-			t.Errorf("beside %d other jobs, %d of 30 are left to the region", others, g.tasks[task].Aside)
+		task := g.submit(Task{User: "u"}, many(c.jobs, Job{Region: "a", Estimate: 20_000, Interrupted: 1, Lost: []float64{10_000}})...)
+		if g.letPass(30); g.tasks[task].Aside != c.kept {
+			t.Errorf("beside %d other jobs, %d of %d are left to the region", c.others, g.tasks[task].Aside, c.jobs)
 		}
 	}
 }

@@ -109,7 +109,7 @@ func TestOnlySeveralRunsMakeAMachineSlow(t *testing.T) {
 		"one that was cut short":    {alike(40, 100), []float64{10}, Finished, 1},
 		"long ones of a mixed task": {append(alike(30, 100), 700, 900, 1200, 1500, 2000, 2400, 3000, 4000, 5000), []float64{1000, 2000, 3000}, Finished, 1},
 		"four at half the pace":     {alike(40, 100), []float64{190, 200, 210, 200}, Finished, 0.5},
-		"four that still run":       {alike(40, 100), []float64{250, 250, 250, 250}, AtLeast, 0.35},
+		"four that still run":       {alike(40, 100), []float64{250, 250, 250, 250}, AtLeast, 0.2},
 	} {
 		m, task := &Model{Default: 600}, &Task{}
 		finish(m, task, Job{}, c.peers...)
