@@ -98,11 +98,11 @@ For `root://` it begins with a greeting that lists the open handles. A job that 
 
 ## Failures
 
-An image may hold whatever makes its job fail. So the second try resumes, which is cheap, and the last begins afresh.
+An image may hold whatever makes its job fail. So the second try resumes, which is cheap. At first the last only began afresh, but then any defect of images still failed a sound job. It now runs with no keeper at all, and so unsaved.
 
 ## What an independent tester found
 
-A model tester who had written none of this got wrong answers with exit 0 within half an hour, all from state that was on the list and was not put back exactly.
+A model tester who had written none of this got wrong answers with exit 0 within half an hour, mostly from state that was on the list and was not put back exactly.
 
 | Bug | What a program saw | Now |
 |---|---|---|
@@ -113,6 +113,13 @@ A model tester who had written none of this got wrong answers with exit 0 within
 | 5264 | Edge-triggered and spent `epoll` events came again. | Those that the resume causes are taken. One that waits, or a spent watch, declines the save. |
 | 5265 | A blocked timer lost its count of missed periods. | Declined. |
 | 5266 | A limit on processor time counted from the resume. | The run begins again. |
+| 5267 | One thread's `rdtsc` took the handler of `SIGSEGV` away just as another needed it. | A process that dies so has the run begin again with no keeper. |
+| 5268 | A mapping of a deleted, closed file was grown after a resume, and met `SIGBUS`. | Open: only what is mapped can be read without privilege. The last try succeeds. |
+| 5269 | A file made with `O_TMPFILE` came back on another mount, and could not be named. | It comes back on its own, with its mode. |
+| 5270 | `rdtsc` takes 13 µs. | Open. A limit on its rate would also catch idle threads that spin on it, as OpenBLAS's do. |
+| 5271 | The fix of 5260 ranked new names last, so a loop that wrote beside what it read went on into its own outputs. | New names come first. |
+
+Also open: `rdtsc` unblocks `SIGSEGV` in a program that has no handler for it, and an `flock` that only a mapping holds is lost.
 
 ## The campaign
 
@@ -120,7 +127,7 @@ A model tester who had written none of this got wrong answers with exit 0 within
 
 Each is reclaimed 20 times, one time in five by `SIGKILL`, and its pilots' folders are on ext4 or tmpfs at random.
 
-With the last seed **all 13 matched, after 259 reclaims and 255 resumes, with none refused**, while caches were killed 41 times. They are uproot on a copy, a streamed file and HTTP; a ROOT loop over `root://`;
+With the last seed **all 13 matched, after 259 reclaims and 255 resumes, with none refused**, while caches were killed 41 times. A later seed, after the first fixes above, gave the same. They are uproot on a copy, a streamed file and HTTP; a ROOT loop over `root://`;
 threaded RDataFrame; a ROOT macro; RooFit; Pythia; a numpy fit of 200 MB; `multiprocessing`; Dask with SQLite; a pipeline under `timeout`; and `make` with `g++`.
 The HTTP one ended after 19 reclaims, and the logs of the `root://` one, which show its URL, were not compared.
 

@@ -266,7 +266,10 @@ func (k *Keeper) Replaced(thread int) {
 }
 
 // Gone is the tracer's.
-func (k *Keeper) Gone(thread int) {
+func (k *Keeper) Gone(thread int, status unix.WaitStatus) {
+	if status.Signal() == unix.SIGSEGV && k.traitsOf(thread).OnFault.Handler != 0 { // see keepHandler, which another thread's fault may beat
+		k.spoil("the program died of SIGSEGV in spite of its handler, which reading the time stamp counter may have taken away", true)
+	}
 	if s := k.spent[thread]; s != nil {
 		s.ended = true
 	}

@@ -3,6 +3,7 @@
 package autosave
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -48,6 +49,9 @@ type object struct {
 	Path     string // of a named pipe
 	Capacity int    // of a pipe, or which log it is
 	Content  content
+	// A file with no name may yet be given one, on the mount of the Folder in which it was made.
+	Folder string
+	Mode   uint16
 }
 
 type objectKind int
@@ -173,7 +177,11 @@ func (s *saving) saveNameless(index int, stat unix.Statx_t) func() {
 			if seals, _ := unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0); seals > 0 && seals&^(unix.F_SEAL_SEAL|unix.F_SEAL_EXEC) != 0 {
 				decline("%s is sealed", f.Path)
 			}
-			s.Objects[f.Object].Content = s.saveContent(file, int64(stat.Size))
+			o := &s.Objects[f.Object]
+			o.Mode, o.Content = stat.Mode, s.saveContent(file, int64(stat.Size))
+			if i := slices.IndexFunc(s.Folders, func(folder string) bool { return within(f.Path, folder) }); i >= 0 {
+				o.Folder = s.Folders[i]
+			}
 		}
 		f.Kind = ofObject
 	}
@@ -333,6 +341,9 @@ func (l *loaded) fillShelf(p puppet) {
 			if f.Position != 0 && f.Kind <= ofObject {
 				must(unix.Seek(fd, f.Position, unix.SEEK_SET))
 			}
+			if f.Kind == ofObject && l.Objects[f.Object].Mode != 0 {
+				check(unix.Fchmod(fd, uint32(l.Objects[f.Object].Mode&^unix.S_IFMT)))
+			}
 			if f.Kind == ofObject || f.Kind == aSocket {
 				l.disguises.dress(lookOf(statOf(fd, "", unix.AT_EMPTY_PATH)), f.Look)
 			}
@@ -346,7 +357,7 @@ func (l *loaded) makeObject(p puppet, o object) (fd uint64) {
 	case o.Kind == aLog:
 		return p.call(unix.SYS_DUP, uint64(1+o.Capacity))
 	case o.Kind == onDisk:
-		fd = p.open(l.Folders[0], unix.O_TMPFILE|unix.O_RDWR)
+		fd = p.open(cmp.Or(o.Folder, l.Folders[0]), unix.O_TMPFILE|unix.O_RDWR)
 	case o.Kind == inMemory:
 		fd = p.call(unix.SYS_MEMFD_CREATE, p.text("resumed"), unix.MFD_ALLOW_SEALING)
 	case o.Path != "":

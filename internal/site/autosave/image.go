@@ -16,7 +16,7 @@ import (
 )
 
 // format changes with anything in an image, or in the vDSO that its memory holds. An image of another is refused.
-const format = "tess image 3\n"
+const format = "tess image 4\n"
 
 const imageName = "image"
 

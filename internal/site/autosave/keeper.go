@@ -56,7 +56,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	return k, nil
 }
 
-// Exposed says which clock has shown the program a gap, if one has. It has then been ended.
+// Exposed says why the run is void, if it is, as when a clock has shown it a gap. It has then been ended, and must be run with no keeper.
 func (k *Keeper) Exposed() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -65,9 +65,14 @@ func (k *Keeper) Exposed() string {
 
 // expose follows a look at a clock that cannot be made to stand still. That does no harm while there has been no gap, and there will be none.
 func (k *Keeper) expose(what string) {
+	k.spoil("the program "+what+", from which tess cannot hide a pause", k.clocks.shifted())
+}
+
+// spoil ends saving, and with void set the run too.
+func (k *Keeper) spoil(why string, void bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.spoilt = "the program " + what + ", from which tess cannot hide a pause"; k.clocks.shifted() {
+	if k.spoilt = why; void {
 		k.exposed = k.spoilt
 		k.End()
 	}

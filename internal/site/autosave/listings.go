@@ -15,32 +15,26 @@ import (
 
 // Each disk lists a folder in an order of its own, and programs count on getting the same twice: they pair one glob with the results
 // of another. So an image has the order of each folder that the program has listed, and after a move the keeper answers in the
-// kernel's place. Each name has a rank for good, new ones come last, and a listing's position is the rank at which it goes on.
+// kernel's place. Each name has a rank for good, and a listing's position is the rank at which it goes on. New names come first,
+// so that no listing which is under way meets them: a loop that writes a file beside each that it reads would never end.
 
-// An order has the ranks of a folder's names.
+// An order has the ranks of a folder's names, and under lowest the last that has been given out.
 type order map[string]int64
 
-// firstRank is the position of the first name. It is one that every file system takes, and that none is likely to have given out.
-const firstRank = 1 << 30
+const lowest = "/"
+
+// Ranks lie between these positions, which every file system takes, and none is likely to have given out.
+const leastRank, endRank = 1 << 30, 1<<31 - 2
 
 // A listing is a folder that the program has listed.
 type listing struct {
-	order order // nil until it has moved
-	next  int64
+	order order    // nil until it has moved
 	names []listed // as at the start of its last listing
 }
 
 type listed struct {
 	name   string
 	record []byte // a struct linux_dirent64
-}
-
-func newListing(o order) *listing {
-	l := &listing{order: o, next: firstRank}
-	for _, rank := range o {
-		l.next = max(l.next, rank+1)
-	}
-	return l
 }
 
 // namesFrom lists a folder from a position of its disk's.
@@ -64,14 +58,17 @@ func namesFrom(path string, position int64) (all []listed) {
 
 // refresh ranks the names that are new, and forgets those that have gone.
 func (l *listing) refresh(path string) {
-	now := order{}
+	now := order{lowest: cmp.Or(l.order[lowest], endRank)}
 	l.names = namesFrom(path, 0)
-	for _, n := range l.names {
+	for _, n := range slices.Backward(l.names) {
 		if now[n.name] = l.order[n.name]; now[n.name] == 0 {
-			now[n.name], l.next = l.next, l.next+1
+			now[lowest]--
+			now[n.name] = now[lowest]
 		}
 	}
-	l.order = now
+	if l.order = now; now[lowest] < leastRank {
+		decline("a folder has had too many names")
+	}
 	slices.SortFunc(l.names, func(a, b listed) int { return cmp.Compare(now[a.name], now[b.name]) })
 }
 
@@ -81,8 +78,7 @@ func (s *saving) orderOf(path string, stat unix.Statx_t) order {
 	if l == nil || kindOf(stat.Mode) != unix.S_IFDIR {
 		return nil
 	}
-	taken := newListing(l.order)
-	taken.next = max(taken.next, l.next)
+	taken := listing{order: l.order}
 	taken.refresh(path)
 	return taken.order
 }
@@ -99,12 +95,12 @@ func (s *saving) positionIn(path string, stat unix.Statx_t, position int64) int6
 	if rest := namesFrom(path, position); len(rest) > 0 {
 		return ranks[rest[0].name]
 	}
-	return newListing(ranks).next
+	return endRank
 }
 
 func (l *loaded) keepOrder(real look, o order) {
 	if o != nil {
-		l.listings[real.id()] = newListing(o)
+		l.listings[real.id()] = &listing{order: o}
 	}
 }
 
@@ -155,7 +151,7 @@ func (k *Keeper) answer(c *trace.Call, l *listing, path string) (records []byte)
 	fd := borrow(k.processOf(c.Thread), int(int32(c.Args[0])))
 	defer unix.Close(fd)
 	position := must(unix.Seek(fd, 0, unix.SEEK_CUR))
-	if position != 0 && (position < firstRank || position >= 2*firstRank-1) {
+	if position != 0 && (position < leastRank || position > endRank) {
 		decline("it has gone back to a place in a folder on another disk")
 	}
 	if position == 0 || l.names == nil {

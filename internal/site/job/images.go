@@ -33,7 +33,6 @@ const labelName = "label"
 type label struct {
 	Run     []byte        `json:"run"`               // a digest of all that it was given
 	End     int           `json:"end"`               // of its steps
-	Tries   uint32        `json:"tries,omitempty"`   // that the job had used
 	Address string        `json:"address,omitempty"` // of its streamed inputs
 	Printed [2]int64      `json:"printed"`
 	Ran     time.Duration `json:"ran_ns"`
@@ -58,6 +57,8 @@ func (a *Attempt) whyNoImages() error {
 		return errors.New("no image can hold the state of a GPU")
 	case a.setup.hasImage():
 		return errors.New("a program in an --image has namespaces of its own, which no image can hold")
+	case a.b.GetTries() >= lastTry: // so no sound job fails for what an image holds, or lacks
+		return errors.New("the job has failed twice, so its last try runs from the start and unsaved")
 	case program.RefusesTracing():
 		return errors.New("the job is not traced (TESS_TRACE=0)")
 	}
@@ -98,7 +99,7 @@ func (a *Attempt) digestOfRun(args []string) []byte {
 
 // runImaged runs the steps up to end, from the last image if there is one and it can be resumed.
 func (a *Attempt) runImaged(ctx context.Context, args []string, end int) error {
-	l := label{Run: a.digestOfRun(args), End: end, Tries: a.b.GetTries(), Address: a.inputs.Address(), Printed: [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, Ran: a.progress.Ran}
+	l := label{Run: a.digestOfRun(args), End: end, Address: a.inputs.Address(), Printed: [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, Ran: a.progress.Ran}
 	cause := a.whyNoImages()
 	if saved := a.savedLabel(); len(a.progress.State) > 0 {
 		switch l.Printed, l.Ran = saved.Printed, saved.Ran; {
@@ -106,8 +107,6 @@ func (a *Attempt) runImaged(ctx context.Context, args []string, end int) error {
 			return local.Stamp{Path: labelName}.Damaged()
 		case cause != nil:
 			a.dropImage(l, cause.Error())
-		case l.Tries >= lastTry && saved.Tries < l.Tries: // the image may hold what has made it fail
-			a.dropImage(l, "the job has failed, and its last try begins afresh")
 		case !slices.Equal(saved.Run, l.Run):
 			a.dropImage(l, "the program would get other arguments, variables or inputs here")
 		}

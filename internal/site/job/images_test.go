@@ -176,6 +176,12 @@ func TestAProgramThatFindsAClockWhichShowsTheGapBeginsAgain(t *testing.T) {
 	}
 }
 
+func TestAProgramThatMayHaveLostItsHandlerToTheKeeperRunsWithoutOne(t *testing.T) {
+	m := newMover(t, "crashes")
+	m.leave()
+	m.beginsAgain("in spite of its handler")
+}
+
 func TestAProgramWithStateThatIsNotOnTheListIsNotSavedAndGoesOn(t *testing.T) {
 	for program, cause := range map[string]string{
 		"network": "network socket", "watcher": "inotify", "spent": "only once", "overrun": "repeats", "threadtimer": "one thread", "segment": "System V", "reaper": "prctl 36",

@@ -15,7 +15,7 @@ type Companion interface {
 	Forked(parent, child int)
 	// Replaced follows an exec.
 	Replaced(thread int)
-	Gone(thread int)
+	Gone(thread int, status unix.WaitStatus)
 	// Faulted follows SIGSEGV, and reports whether the program is to be spared it.
 	Faulted(thread int, await Await) bool
 }

@@ -575,7 +575,7 @@ func (t *tracer) gone(id int, status unix.WaitStatus) {
 		t.droppedRemainder()
 	}
 	if t.Companion != nil {
-		t.Companion.Gone(id)
+		t.Companion.Gone(id, status)
 	}
 	if t.frozen != nil {
 		delete(t.frozen.held, id)

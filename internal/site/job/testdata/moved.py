@@ -119,6 +119,7 @@ def files():
     names = ["a", "a/empty", "a/link", "a/out", "other", "/tmp/note", "sent", library.name, os.environ["HOME"] + "/sparse"]
     look = lambda s: (s.st_mode, s.st_dev, s.st_ino, s.st_nlink, s.st_mtime_ns, s.st_ctime_ns)
     looks = lambda: [look(os.lstat(name)) for name in names] + [look(os.fstat(twin)), {e.name: e.inode() for e in os.scandir("a")}]
+    unnamed = os.open(".", os.O_TMPFILE | os.O_WRONLY, 0o640)
     before = looks()
     listed = os.open("a", os.O_RDONLY)
     while libc.syscall(217, listed, ctypes.create_string_buffer(4096), 4096):
@@ -126,6 +127,7 @@ def files():
     yield
     assert libc.syscall(217, listed, ctypes.create_string_buffer(4096), 4096) == 0
     assert looks() == before, (looks(), before)
+    assert libc.linkat(-100, b"/proc/self/fd/%d" % unnamed, -100, b"named", 0x400) == 0 and os.stat("named").st_mode & 0o777 == 0o640
     os.write(twin, b"after\n")
     print("again", file=out, flush=True)
     assert open("other").read() == "before\nafter\nagain\n" and not os.path.exists("gone") and library.read() == b"sion 1"
@@ -242,11 +244,15 @@ def listings():
     for i in range(3000):
         open(f"d/{i * 7 % 3000}", "w").close()
     before, under_way = os.listdir("d"), os.scandir("d")
-    seen = [next(under_way).name]
+    seen, ended = [next(under_way).name], os.scandir(".")
+    next(ended)  # which has read all its names ahead
     yield
-    assert os.listdir("d") == before == seen + [e.name for e in under_way]
+    open("later", "w").close()
+    assert "later" in os.listdir() and "later" not in [e.name for e in ended]
+    assert os.listdir("d") == before
     open("d/new", "w").close()
     assert [name for name in os.listdir("d") if name != "new"] == before and "new" in os.listdir("d")
+    assert seen + [e.name for e in under_way] == before
     for e in os.scandir("d"):
         os.remove(e)
     os.rmdir("d")
@@ -264,6 +270,15 @@ def edges():
     os.wait()
     yield
     assert not poller.poll(0) and os.write(w, b"y") and poller.poll(0) and sparse[1][100 << 20] == 1
+
+
+def crashes():
+    """It dies in spite of a handler, but only where it is kept."""
+    yield
+    if libc.prctl(25, ctypes.byref(mode := ctypes.c_int())) == 0 and mode.value == 2:  # PR_GET_TSC
+        signal.signal(signal.SIGSEGV, lambda *_: None)
+        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGSEGV})
+        ctypes.string_at(0)
 
 
 def limits():
