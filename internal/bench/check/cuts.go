@@ -56,8 +56,10 @@ func (n *Night) checkHandouts(j *job) {
 }
 
 func (n *Night) measureCuts(r *Report) {
+	seen := map[scenario.Event]bool{} // each of a region's machines records its cut
 	for _, f := range n.faults {
-		if f.v.Action == scenario.Partition && f.v.Kind == scenario.KindRegion && f.v.DurationS > longCutLeases*n.LeaseS() && f.t < n.endS {
+		if f.v.Action == scenario.Partition && f.v.Kind == scenario.KindRegion && f.v.DurationS > longCutLeases*n.LeaseS() && f.t < n.endS && !seen[f.v.Event] {
+			seen[f.v.Event] = true
 			r.Cuts = append(r.Cuts, n.measureCut(f.v.Target, scenario.Span{From: f.t, To: min(f.t+f.v.DurationS, n.endS)}))
 		}
 	}
