@@ -7,6 +7,7 @@ The model has no disks. The limit is [the bound](bounds.md), which no scheduler 
 ## The full size, in the model
 
 Only the model reaches 500,000 slots. This is `simulate real-night --full-size --seeds 77001 --table`, with the planner of `778eda0c` and with origins' trees made by day, which that product did not do. It took an hour.
+Without those trees the night does not finish in any useful time. We stopped that run at 1.62, when 592,000 jobs were left and 1% of the slots were computing. At its rate it needed about five bounds more.
 
 4920351 jobs on 500000 slots took 66680 s, which stands for 18.5 h: **2.30 times the limit** of 29054 s.
 The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.84, the last long job 0.71, bytes out of the caches 0.65, bytes over the sites' links 0.65, work over the GPUs 0.55, cold bytes out of the origins 0.39.
@@ -64,6 +65,87 @@ One machine replays about 1,100 slots, and only saturated. The model is the only
 3. Does every promise hold at that size, with the night's crashes, which had never been spread?
 
 About 530 cores answer them, at 20 ms of CPU for each slot-second with twice that to spare. A rehearsal of 400 slots on a dozen machines comes first.
+
+## The rig
+
+**This is not the full size.** A real night of 500,000 slots would need some 30,000 cores for eight hours, and two runs had to fit in 850 core-hours. It is 8,008 slots with time compressed sixty times, so jobs start and end about as often as at full size.
+`generate real-night 77101 DIR --scale 8 --regions 7 --length 2 --data 0.15 --quick-content` has 77,453 jobs that must commit, 1,399 pilots and 49 caches. Blocks are as large as ever, so columns cost 2.2 times their bytes, which the limit does not count.
+
+It ran on 106 virtual machines with 542 cores. Each server of the centre and each cache had one to itself, but the three central stores shared the users'. Traffic went through tunnels, in packets of up to 60 kB.
+
+| What | How it was held |
+|---|---|
+| Regions' links to the centre | By the network, to 169 or 17 Mb/s, with round trips of 5 to 14 ms and 0.1% of packets lost. Control shared them. |
+| Paths between regions | 12 ms and the same loss, but for those between two small regions. Those from a large to a small one had its rate, each by itself. |
+| Caches | By the network, to 190 or 181 Mb/s each way. It drops what exceeds that, about 30% of what a busy cache sent, which a real network card would not. |
+| Archives and sites' links | By the replay |
+| Faults | The scenario's, with a real partition of one region for 180 s. One central store's minute of slowness was left out. |
+
+The machines were shared with others. In one sample, a pilot's machine waited for its host 15% of the time at the median and 57% at worst. So starts and reads are slower here than on hardware of one's own.
+
+## 8,000 real slots, on `778eda0c`
+
+77453 jobs on 8008 slots took 1915 s, which stands for 31.9 h: **3.91 times the limit** of 490 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.82, the last long job 0.68, work over the GPUs 0.57, cold bytes out of the origins 0.57, bytes out of the caches 0.52, bytes over the sites' links 0.52.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 7 | 3.90 | 3.90 | 3.90 | 0.00 | 2.05 | 3.47 |
+| Computing (pilots) | 1397 | 2.69 | 3.88 | 3.91 | 0.03 | 0.88 | 1.50 |
+| Uploads (pilots) | 1396 | 1.95 | 3.82 | 3.91 | 0.09 | 0.79 | 1.58 |
+| Deliveries (regions) | 7 | 3.90 | 3.91 | 3.91 | 0.00 | 0.81 | 1.58 |
+
+| Slot time | Up to the 90%, at 3.88 | In the tail |
+|---|---|---|
+| Computing | 20.4% | 0.4% |
+| Computing what was then lost | 0.8% | 0.0% |
+| Starting | 0.8% | 0.0% |
+| On disk | 0.5% | 0.0% |
+| Reading from a cache, over the site's link | 9.1% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.1% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 1.6% | 0.0% |
+| Empty: data is elsewhere, and the link has room | 30.6% | 0.1% |
+| Empty: a queued job could run here | 2.6% | 0.0% |
+| Empty: no queued job fits | 0.3% | 0.0% |
+| Empty: no job | 33.2% | 99.4% |
+| Sending outputs, beside the rest | 2.8% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t154-j10 (steps, 1 cores, r1) | 3.91 | 0.26 | 3.60 | 0.00 | 0.05 | 0.00 | 0.00 | 0.00 | 0.04 |  | waiting in the queue |
+| t457-j22 (steps, 1 cores, r1) | 3.91 | 0.25 | 3.65 | 0.00 | 0.01 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t1428-j14 (steps, 1 cores, r2) | 3.91 | 0.26 | 3.64 | 0.00 | 0.01 | 0.00 | 0.00 | 0.00 | 0.00 |  | waiting in the queue |
+| t678-j16 (steps, 1 cores, r1) | 3.91 | 0.51 | 3.39 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t1428-j13 (steps, 1 cores, r0) | 3.90 | 0.26 | 3.64 | 0.00 | 0.00 | -0.00 | 0.00 | 0.00 | 0.00 | failed | waiting in the queue |
+| t65-j4 (steps, 1 cores, r3) | 3.90 | 0.00 | 3.87 | 0.00 | 0.03 | -0.00 | 0.00 | 0.00 | 0.26 |  | waiting in the queue |
+| t820-j19 (steps, 1 cores, r1) | 3.90 | 0.00 | 3.89 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t154-j5 (steps, 1 cores, r0) | 3.90 | 0.26 | 3.62 | 0.01 | 0.02 | -0.00 | 0.00 | 0.00 | 0.04 |  | waiting in the queue |
+| t1219-j30 (steps, 1 cores, r3) | 3.90 | 0.27 | 3.63 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.02 |  | waiting in the queue |
+| t1219-j2 (steps, 1 cores, r0) | 3.90 | 0.27 | 3.63 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.02 |  | waiting in the queue |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 28300 | 0.085 s | 30.319 s |
+| First block: from a binding until its program computes | 142770 | 0.959 s | 35.210 s |
+| Commit: from a program's end until its output is committed | 77453 | 0.101 s | 243.800 s |
+
+**Slots waited, and for the origins.** Nine tenths of the work was done at 1.63. The rest trickled in behind first passes: archives read 3.2 times what origins sent, while links had room.
+The model gives this folder 2.76, and 1.10 for nine tenths of the work.
+
+All 77,453 outputs were fetched and recomputed from the seeds, and were right. P1 to P5 held. **The checker's verdict was a failure, for one job under P6.** It had finished its steps behind the cut, and the leader stopped the attempt
+that had started afresh 22 s after the cut, where 10 s are allowed. The job then ended from its furthest save. The region's news was behind the stores' copies on its link; see the next table.
+
+| What the machines showed | Size | Now |
+|---|---|---|
+| A relay carried parked outputs twice, and took them for lost | 143 finished jobs ran again | [Fixed](bugs/5100-parked-output-carried-twice.md) |
+| Stores copied outputs many times over, and choked the thin links | 139,000 repairs at the centre. The region that had been cut off committed minutes late, and 217 more of its jobs ran again. | [Fixed](bugs/5101-repair-storm.md) |
+| Caches took over from sound peers whose probes went unanswered for 6 s | 76 times in the first six minutes; 48 MB came again for bound jobs | Left. The network's dropping is the likely cause. |
+| Caches could not learn which jobs had ended, since the question waits behind users' listings and has the patience of a probe | 389 times in the same minutes. They ask again a lease later. | Left |
+| The leader used 2.9 cores, and its one planning thread 36% of a core | At 180 bindings a second | It has room. |
+
+The set-up failed twice before this run, with no job submitted: caches were not warm in time, and the leader refused 32 datasets at once for longer than the replay would wait.
 
 ## The 22% was a starved machine, and no regression
 
