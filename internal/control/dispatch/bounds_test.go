@@ -51,7 +51,7 @@ func TestALoggedJobWhoseSizesOverflowFailsAlone(t *testing.T) {
 // Together the reports are past the log's limit even after each has been made to fit, and they come in one push.
 func TestLargeReportsThatComeTogetherAllCommit(t *testing.T) {
 	const jobs, skipped = 40, 300
-	g := start(t, nil)
+	g := start(t, &api.Settings{Policy: "warm-first"}) // which binds each job whole
 	g.register("f")
 	c := &teller{g: g, client: g.cache()}
 	c.tell(&api.TellRequest{Reset_: true, Files: []uint64{1}, Parts: []uint64{1<<64 - 1}})

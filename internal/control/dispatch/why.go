@@ -169,7 +169,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	case w.Jammed > 0:
 		say("%d pilots fit it, and %d have room, but %d of those do not take it yet: it reads much, and the jobs there already wait for their caches or their site's link", w.Fit, w.FitFree, w.Jammed)
 	case w.FitFree == 0:
-		say("%d pilots fit it, and all are busy; %d users come before you in fair share", w.Fit, w.Ahead)
+		say("%d pilots fit it, and all are busy; %s", w.Fit, whyOrder(w))
 	default:
 		say("%d pilots fit it, and %d have room", w.Fit, w.FitFree)
 	}
@@ -186,6 +186,19 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("it should start within about %s, and sooner if your share is low", human(w.Start))
 	}
 	return lines
+}
+
+// whyOrder says what goes before a job.
+func whyOrder(w schedule.Wait) string {
+	tasks := fmt.Sprintf("%d tasks of other users and %d of yours have earlier turns", w.Earlier, w.OwnEarlier)
+	users := fmt.Sprintf("%d users come before you in fair share", w.Ahead)
+	switch {
+	case w.InTurn:
+		return tasks + "; the task with least left to do goes first"
+	case w.Earlier+w.OwnEarlier == 0:
+		return users
+	}
+	return tasks + ", and then " + users
 }
 
 // whyData says how a job's inputs stand, unless they are no reason for it to wait.

@@ -29,7 +29,10 @@ type Wait struct {
 	Jammed     int  // or since the jobs there wait for their caches or their site's link already
 	Capped     bool // its user runs as many jobs as a user may
 	Draining   bool // a pilot is making room for it
-	Ahead      int  // users with work whose share comes before its user's
+	// Its task is in turn, or else goes by fair share after those that are.
+	InTurn              bool
+	Earlier, OwnEarlier int // tasks with waiting jobs that go before it: other users' that are in turn, and its own user's
+	Ahead               int // users with work whose share comes before its user's
 
 	// Region is where it is closest to ready, among those with pilots that fit, and Missing what that lacks.
 	Region         string
@@ -108,6 +111,16 @@ func (s *Scheduler) Explain(spec Job) Wait {
 	for _, u := range s.state.UserList {
 		if u.Tasks > 0 && u.Share < t.Owner.Share {
 			w.Ahead++
+		}
+	}
+	w.InTurn = s.state.Planned() && s.state.InTurn(t)
+	for _, o := range s.tasks {
+		switch {
+		case !s.state.Planned() || len(o.Waiting) == 0:
+		case o.Owner == t.Owner && cmp.Or(cmp.Compare(t.Priority, o.Priority), cmp.Compare(o.Turn, t.Turn)) < 0:
+			w.OwnEarlier++
+		case o.Owner != t.Owner && s.state.InTurn(o) && o.Turn < t.Turn:
+			w.Earlier++
 		}
 	}
 	for _, in := range spec.Inputs {

@@ -85,6 +85,7 @@ func (s *Scheduler) start(j *state.Job, p *state.Pilot, at float64) {
 		p.Serve(j.Task.Owner)
 	}
 	g.Charge(j.Task.Owner, 1, j.Need.Cores)
+	g.Expect(j, 1)
 	g.Refresh(p)
 }
 
@@ -208,6 +209,7 @@ func (s *Scheduler) Release(id AttemptID) {
 		}
 		r.Pilot.Occupy(r.Job, -1)
 		s.state.Charge(r.Job.Task.Owner, 0, -r.Job.Need.Cores)
+		s.state.Expect(r.Job, -1)
 		s.state.Refresh(r.Pilot)
 	}
 }
@@ -217,9 +219,6 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	r := s.runs[id]
 	if r == nil {
 		return
-	}
-	if r.Index > 0 {
-		s.matcher.ChargeOverrun(r)
 	}
 	s.Release(id)
 	delete(s.runs, id)

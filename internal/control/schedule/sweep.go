@@ -85,6 +85,7 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 		}
 		if w.left[next] == 0 {
 			s.stager.EndRound()
+			g.Round++
 			w.left, w.total = lengths, lengths
 			continue
 		}
@@ -97,7 +98,6 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 		default:
 			g.Review(g.Running[at])
 			g.ReviewFlows(g.Running[at])
-			s.matcher.ChargeOverrun(g.Running[at])
 			w.runs = append(w.runs, g.Running[at])
 		}
 	}
@@ -121,6 +121,7 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 	if j.InTask == 0 {
 		s.state.Rewindow(j.Task)
 	}
+	s.state.TakeTurn(j)
 	s.state.Refeed(j)
 	s.state.Forgive(j)
 	s.stager.ReviewJob(j)

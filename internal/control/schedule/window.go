@@ -39,11 +39,7 @@ func (s *Scheduler) OpenTask(t Task) {
 	if t.Preview {
 		tk.Spread = &state.Spread{}
 	}
-	tk.Owner.Tasks++
-	if tk.Owner.Tasks == 1 {
-		s.state.Members[t.Group]++
-		s.state.Reweigh(tk.Owner)
-	}
+	s.state.Open(tk.Owner)
 	s.tasks[t.ID] = tk
 	s.Reread(t.ID)
 }
@@ -233,6 +229,7 @@ func (s *Scheduler) countWaiting(j *state.Job, sign int) {
 	s.inputs += sign * len(j.Inputs)
 	s.state.Work += float64(sign) * j.Work()
 	j.Task.Owner.Waiting += float64(sign) * j.Work()
+	s.state.Enqueue(j, sign)
 }
 
 // admit puts a job in the window. It is posted once it has been greeted, at the next Match.
@@ -250,9 +247,6 @@ func (s *Scheduler) admit(j *state.Job) {
 		g.Length = float64(j.Whole)
 	}
 	s.startHoming(j)
-	if !j.Express {
-		s.matcher.ConsiderExpress(j)
-	}
 	s.stager.Admitted(j)
 }
 

@@ -168,7 +168,7 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	}
 	q.Free = p.Free
 	q.Free.Band = band
-	if j := m.overtake(r, t, q, first); j != nil {
+	if j := m.wider(r, t, q, first); j != nil {
 		return j
 	}
 	if first.Need.Fits(p.Free) {
@@ -188,7 +188,7 @@ func (m *Matcher) reserves(j *state.Job, t state.Tier, starved float64) bool {
 	if m.Planned() && t >= state.SurplusTier {
 		return false
 	}
-	return starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge() || m.Lag(j.Task.Owner) > m.Weights.Lag)
+	return starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge())
 }
 
 // followsItsLike reports whether p runs only jobs of j's task, of which any would leave room for j. Then j gains nothing if the rest of p stands idle.
@@ -199,28 +199,22 @@ func followsItsLike(j *state.Job, p *state.Pilot) bool {
 	})
 }
 
-// overtake returns a job that goes before the first of a board, if there is one.
-//
-// A favoured user goes before others' jobs of an earlier tier, so that shortening the night only reorders the work of those
-// who have most. And room for a job that few slots fit goes to one, if its user's turn has about come: once other
-// jobs have the room, it can only be had again by leaving slots idle.
-func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first *state.Job) *state.Job {
-	if !m.Planned() || t < state.CriticalTier || t > state.MobileTier {
-		return nil
-	}
-	u := first.Task.Owner
-	for later := t + 1; later <= state.MobileTier; later++ {
-		if j := r.Boards[later].First(q); j != nil && j.Task.Owner.Share < u.Share && m.Favoured(j.Task.Owner) {
-			return j
-		}
-	}
-	if (first.Need.Tags&state.NarrowBit == 0 || first.Task.Small()) && first.Need.Fits(q.Free) {
+// wider returns a job that few slots fit in place of first, if there is room for one whose turn has about come.
+// Once other jobs have the room, it can only be had again by leaving slots idle.
+func (m *Matcher) wider(r *state.Region, t state.Tier, q *state.Query, first *state.Job) *state.Job {
+	if !m.Planned() || t < state.TurnTier || t > state.MobileTier ||
+		(first.Need.Tags&state.NarrowBit == 0 || first.Task.Small()) && first.Need.Fits(q.Free) {
 		return nil
 	}
 	wide := *q
 	wide.Free.Tags &^= state.NarrowBit
-	for t := state.CriticalTier; t <= state.MobileTier; t++ {
-		if j := r.Boards[t].First(&wide); j != nil && !j.Outranked() && (t == state.CriticalTier || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
+	for t := state.TurnTier; t <= state.MobileTier; t++ {
+		j := r.Boards[t].First(&wide)
+		switch {
+		case j == nil || j.Outranked():
+		case t == state.TurnTier && (j.Task.Turn < 2*first.Task.Turn || m.Pressure(j) > m.Weights.Critical):
+			return j
+		case !m.InTurn(first.Task) && (t == state.TurnTier || j.Task.Owner.Share <= max(first.Task.Owner.Share, m.Waterline)):
 			return j
 		}
 	}
@@ -231,7 +225,7 @@ func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first 
 func (m *Matcher) MostUrgent(p *state.Pilot) (best *state.Job) {
 	takes := func(j *state.Job) bool { return m.Takes(p, j) }
 	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes, Choosy: m.Slow(p)}
-	for _, t := range []state.Tier{state.UrgentTier, state.CriticalTier} {
+	for _, t := range []state.Tier{state.UrgentTier, state.TurnTier} {
 		if j := p.Shape.Region.Boards[t].First(q); j != nil && (best == nil || j.Urgency > best.Urgency) {
 			best = j
 		}

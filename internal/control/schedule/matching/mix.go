@@ -6,15 +6,11 @@ import (
 
 // mix returns a job for p in place of first, if one suits its pipes better. Jobs that read or write much then run
 // beside those that compute much, all night, so that neither pipes nor cores stand idle.
-// Short tasks and favoured users give way only while a pipe is full, when they would hold the slot and wait.
 func (m *Matcher) mix(p *state.Pilot, t state.Tier, q state.Query, first *state.Job) *state.Job {
 	if !m.Planned() || t == state.UrgentTier || t > state.MobileTier || m.Pressure(first) > m.Weights.Critical {
 		return first
 	}
 	spare, fill := m.Mix(p)
-	if t == state.CriticalTier || m.Favoured(first.Task.Owner) {
-		fill = spare
-	}
 	held := q.Free.Band
 	for i, band := range []state.Band{fill, spare} {
 		if first.Need.Band.Within(band) || i > 0 && band == fill {

@@ -79,19 +79,17 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		return state.MobileTier, rankAmongOwn(j, regret)
 	case off:
 		return state.SurplusTier, coarse(-firmness)
-	case j.Streamed == r, pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
-		urgency := float64(j.Urgency)
-		if j.Streamed == r || m.Light(u) { // or being late would put it behind longer jobs of others
-			urgency += 2 * m.Remaining()
-		}
-		return state.CriticalTier, -coarse(urgency)
+	case j.Streamed == r:
+		return state.TurnTier, 0
+	case pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
+		return state.TurnTier, coarse(m.early(j, pressure))
 	case scout(j):
-		return state.CriticalTier, -coarse(m.Weights.Critical * m.Remaining())
-	case j.Task.Short && !m.Favoured(u):
-		return state.CriticalTier, float64(j.Task.ID)
+		return state.TurnTier, coarse(min(j.Task.Turn, m.Weights.Ending))
+	case j.Task.Soon(), m.InTurn(j.Task) && regret > -m.Weights.Yield:
+		return state.TurnTier, coarse(j.Task.Turn)
 	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
 		return state.AnchoredTier, -state.Never
-	case regret < -m.Weights.Yield && !m.Favoured(u) && !u.HasPriorities():
+	case regret < -m.Weights.Yield && !u.HasPriorities():
 		return state.SurplusTier, coarse(-firmness)
 	}
 	t := state.AnchoredTier
@@ -99,6 +97,14 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		t = state.MobileTier
 	}
 	return t, rankAmongOwn(j, regret)
+}
+
+// early is the turn of a job that could end the night. It is the sooner the less time the job can spare.
+// In a short queue all long jobs could, and a length may be a mere estimate, so it is no help to a user who holds much of the grid.
+func (m *Matcher) early(j *state.Job, pressure float64) float64 {
+	const few = 8 // cores, which anybody may hold
+	held := 2 * float64(j.Task.Owner.Cores()) / (m.Capacity + few)
+	return (min(j.Task.Turn, m.Weights.Ending) + m.Weights.Turn*held*held*held) * math.Pow(m.Weights.Critical/pressure, 4)
 }
 
 // rankAmongOwn orders a user's jobs on a board that goes by fair share. One step of priority outweighs all else.
@@ -136,37 +142,8 @@ func (m *Matcher) postPlainly(j *state.Job, r *state.Region) (state.Tier, float6
 	return 2 + state.Tier(min(cold*4, 3)), cold
 }
 
-// ConsiderExpress lets a small task go before everything else, out of an allowance that gives a user about a hundredth
-// of the grid that way. Splitting a large task into small ones therefore gains almost nothing.
-func (m *Matcher) ConsiderExpress(j *state.Job) {
-	u, small := j.Task.Owner, m.small()
-	if !m.Planned() || !j.Task.Small() || j.TaskWork() > small || m.overdrawn(u) {
-		return
-	}
-	u.Rushed, u.RushedAt = max(0, u.Rushed-(m.Now-u.RushedAt)*m.Capacity/100), m.Now
-	if u.Rushed <= 2*small {
-		u.Rushed, j.Express = u.Rushed+j.Work(), true
-	}
-}
-
-// short reports whether j's task would take the grid only moments.
-func (m *Matcher) short(j *state.Job) bool { return j.TaskWork() < m.Weights.Short*m.Capacity*m.Length }
-
-// considerShort lets a short task go before other users' long ones, however much its user has had.
-// A user may have a fiftieth of the grid that way.
-func (m *Matcher) considerShort(j *state.Job) {
-	t, u := j.Task, j.Task.Owner
-	if !t.Short && !j.Express && j.Home != nil && m.short(j) && u.ShortUntil <= m.Now+m.Length && !m.overdrawn(u) {
-		t.Short, u.ShortUntil = true, max(u.ShortUntil, m.Now)+50*j.TaskWork()/m.Capacity
-	}
-}
-
 // Review brings up to date what j needs of a machine. The caller places it again.
 func (m *Matcher) Review(j *state.Job) {
-	if (j.Express || j.Task.Short) && m.overdrawn(j.Task.Owner) {
-		j.Express, j.Task.Short = false, false
-	}
-	m.considerShort(j)
 	before := j.Need
 	state.ShrinkDisk(m.Grid, j)
 	if !j.Saves {

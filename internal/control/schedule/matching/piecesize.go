@@ -7,7 +7,10 @@ import (
 )
 
 // A divisible job stays whole while there is time for it. It is cut where it would end after the other work of the regions
-// that can run it, where slots would stand idle, and where a region holds only some of its inputs.
+// that can run it, where it would outlast its task's turn, where slots would stand idle, and where a region holds only some of its inputs.
+
+// leastTurn is the turn below which a task is cut no finer.
+const leastTurn = 0.3
 
 // Cut returns the steps of j that p should run.
 func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
@@ -31,8 +34,8 @@ func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
 	if pool.Idle >= 0 {
 		limit = min(m.Weights.Trim*pool.Finish(), pool.Waiting/pool.Free)
 	}
-	if (j.Task.Short || j.Express) && m.short(j) {
-		limit = min(limit, max(m.Weights.Spread*m.Length, 4*m.Weights.Shortest*m.Start))
+	if m.InTurn(j.Task) {
+		limit = min(limit, max(m.Weights.Spread*max(j.Task.Turn, leastTurn)*m.Length, 4*m.Weights.Shortest*m.Start))
 	}
 	limit = max(limit, m.Shortest(j))
 	// Equal pieces, so that the last is no sliver.

@@ -11,7 +11,7 @@ import (
 
 // tenant returns a job for p in place of first, from a user who has lately left p and whose turn has about come.
 func (m *Matcher) tenant(p *state.Pilot, t state.Tier, q state.Query, first *state.Job) *state.Job {
-	if !m.Planned() || t != state.AnchoredTier && t != state.MobileTier || q.User != nil || slices.Contains(p.Vacated, first.Task.Owner) || m.Light(first.Task.Owner) {
+	if !m.Planned() || t != state.AnchoredTier && t != state.MobileTier || q.User != nil || slices.Contains(p.Vacated, first.Task.Owner) {
 		return first
 	}
 	for _, q.User = range slices.Backward(p.Vacated) {

@@ -33,11 +33,11 @@ const (
 
 // putsOff reports whether r should run j only for want of other work. The firmest of such jobs should go first.
 func (m *Matcher) putsOff(j *state.Job, r *state.Region, regret float64) (firmness float64, off bool) {
-	u, w, finish := j.Task.Owner, &m.Weights, m.Plan.Regions[r.Index].Finish
+	w, finish := &m.Weights, m.Plan.Regions[r.Index].Finish
 	byData := math.Asinh(regret / w.Leave)
 	pressure := m.Pressure(j) * min(m.Remaining()/(finish+m.Length/100), 1)
 	firmness = byData + w.Long*min(pressure*pressure, 2)
-	if j.Task.Short || scout(j) || m.Favoured(u) {
+	if m.InTurn(j.Task) || scout(j) {
 		firmness += w.Claim
 	}
 	for len(m.triages) <= r.Index {

@@ -95,21 +95,15 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 		}
 		limit := min(float64(successor.Urgency)-p.Length/3, p.Remaining())
 		return successor, p.roomOn(pl, successor, func(o *state.Run) bool {
-			return p.worst(o) < limit && p.Width(o.Job) < p.Width(successor)+0.25 && p.yields(o, successor)
+			return p.worst(o) < limit && p.Width(o.Job) < p.Width(successor)+0.25
 		})
 	}
 	return nil, nil
 }
 
-// yields reports whether fair share lets v give way to j.
-func (p *Preempter) yields(v *state.Run, j *state.Job) bool {
-	u := v.Job.Task.Owner
-	return u == j.Task.Owner || !p.Favoured(u)
-}
-
 // holdsUp reports whether v has the room that next, which may be nil, needs now if it is not to end the night.
 func (p *Preempter) holdsUp(v *state.Run, next *state.Job) bool {
-	return next != nil && !next.Divisible() && p.Pressure(next) > p.Weights.Preempt && p.Width(v.Job) > p.Width(next)-0.25 && p.yields(v, next)
+	return next != nil && !next.Divisible() && p.Pressure(next) > p.Weights.Preempt && p.Width(v.Job) > p.Width(next)-0.25
 }
 
 // trim asks v to give up the steps that it would not reach in so many seconds, and reports whether there are any.

@@ -28,6 +28,13 @@ type Weights struct {
 	Clogged float64 // the part of its caches that unfinished jobs' inputs may take before it begins no others
 	Blocked float64 // how long a frugal region's slots stand idle before it evicts what jobs wait for
 
+	// Tasks' turns.
+	Turn   float64 // the turn from which a task goes by fair share
+	Bytes  float64 // how much what it reads counts toward its size, against what it computes
+	Past   float64 // what a user's past use adds to their turns, if it is the average
+	Ending float64 // the latest turn of a job that could end the night
+	Haste  float64 // the turn at which a first copy of its inputs counts double
+
 	// The order of jobs.
 	Risk     float64 // the chance of a typical job being longer than its worst
 	Critical float64 // the part of the time that is left that a job must need, at worst, to go before fair share
@@ -37,10 +44,7 @@ type Weights struct {
 	Yield    float64 // the regret, below zero, from which it is left to other regions
 	Leave    float64 // and from which no claim keeps it, if it is ready in one of them
 	Long     float64 // how firmly a job that needs all of a late region's time is tied to it, as a logarithm of the regret
-	Claim    float64 // and one of a short task or a favoured user
-	Short    float64 // the time that a task may need of the whole grid and go before longer ones
-	Light    float64 // a user is light whose use and waiting work are under this part of the average
-	Lag      float64 // and lags who lacks this part of their share
+	Claim    float64 // and one of a task that is in turn
 	Starve   float64 // how long narrower jobs may overtake a wide one before a pilot is reserved for it
 
 	// Stragglers.
@@ -52,7 +56,7 @@ type Weights struct {
 	Piece    float64 // the longest piece, over the time that its regions have left
 	Trim     float64 // and the longest that is not trimmed for an idle slot
 	Shortest float64 // the shortest, over what starting one is measured to cost
-	Spread   float64 // the longest of a short task
+	Spread   float64 // the longest, over its task's turn
 }
 
 // DefaultWeights returns the tuned weights.
@@ -62,8 +66,8 @@ func DefaultWeights() Weights {
 		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 40, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Risk: 0.005, Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3, Claim: 1.5,
-		Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
+		Turn: 24, Bytes: 0.6, Past: 0.02, Ending: 1, Haste: 0.5, Starve: 0.4,
 		Slow: 0.85, Straggler: 0.5, Sooner: 1.2,
-		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.35,
+		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.4,
 	}
 }

@@ -41,6 +41,12 @@ func (p *Stager) hasteOf(j *state.Job, f *state.File) haste {
 	return h
 }
 
+// byTurn is how many times a first copy counts for its task's turn.
+func (p *Stager) byTurn(j *state.Job) float64 {
+	const soonest = 0.05
+	return 1 + p.Weights.Haste/(j.Task.Turn+soonest)
+}
+
 // firstCopy turns the plan's gain into that of completing a job in r, if it is ready nowhere.
 func (p *Stager) firstCopy(h haste, r *state.Region, gain, hunger float64) float64 {
 	j := h.job

@@ -121,6 +121,7 @@ func (p *Stager) Greet(moved func(*state.Job)) {
 		if !j.Waiting {
 			continue
 		}
+		p.TakeTurn(j)
 		p.locate(j)
 		if j.Home == nil {
 			p.considerStreaming(j)

@@ -345,7 +345,7 @@ type Tier int
 // The planner's tiers. The other policies use the boards in their own way.
 const (
 	UrgentTier   Tier = iota // merges, interrupted jobs and small tasks, by fair share
-	CriticalTier             // jobs that would be the night's tail, most urgent first
+	TurnTier                 // tasks that are in turn, and jobs that would be the night's tail, earliest first
 	AnchoredTier             // that would be dear to run elsewhere, by fair share
 	MobileTier               // by fair share
 	SurplusTier              // better run elsewhere, but not worth an idle slot
@@ -357,7 +357,7 @@ const (
 // Tier says which of its region's boards b is.
 func (b *board) Tier() Tier { return Tier(b.index) % Tiers }
 
-func (t Tier) byRankAlone() bool { return t == CriticalTier || t == SurplusTier }
+func (t Tier) byRankAlone() bool { return t == TurnTier || t == SurplusTier }
 
 // reserve has p, or no pilot if it is nil, make room for j.
 func (j *Job) reserve(p *Pilot) {

@@ -89,6 +89,8 @@ func (f *feed) Overfills() float64 {
 		return 0.25
 	case longDepth:
 		return 0.125
+	case turnDepth:
+		return 0.0625
 	}
 	return 0
 }

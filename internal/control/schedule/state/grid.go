@@ -26,7 +26,7 @@ type Grid struct {
 	Users     map[string]*User
 	UserList  []*User
 	Limits    map[string]int     // on some users' running jobs
-	Members   map[string]float64 // by group, its users that have work
+	members   map[string]float64 // by group, its users that have work
 	anyone    *User              // has the seats on boards that go by rank alone
 	Version   int                // counts changes to the shapes
 	Serial    uint64             // orders users and jobs by arrival
@@ -66,7 +66,8 @@ type outlook struct {
 	Waterline float64 // the share of the users who are being served now
 	weight    float64 // of the users who have work
 	Start     float64 // what a piece has lately taken of its slot beyond its run time
-	meanClaim float64 // of the users who have work
+	meanShare float64 // of the users who have work
+	Round     int     // of the sweep
 }
 
 // NewGrid returns an empty grid.
@@ -74,7 +75,7 @@ func NewGrid(source spec.Source) *Grid {
 	return &Grid{
 		Queue: source, anyone: &User{}, Caches: map[string]*Cache{}, Files: map[uint64]*File{}, classes: map[classKey]*Class{},
 		Columns: map[uint64]*Columns{},
-		Users:   map[string]*User{}, Members: map[string]float64{}, Pilots: map[uint64]*Pilot{}, Sites: map[string]*forecast.Reclaims{},
+		Users:   map[string]*User{}, members: map[string]float64{}, Pilots: map[uint64]*Pilot{}, Sites: map[string]*forecast.Reclaims{},
 	}
 }
 

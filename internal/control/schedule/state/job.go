@@ -21,10 +21,10 @@ type Task struct {
 	Appetite Appetite
 	Spread   *Spread
 	taskFlows
+	taskTurn
 	Columns   *Columns // that its jobs read, if that is known
 	streamers streamers
-	Short     bool // it goes before other users' long tasks
-	Begun     int  // attempts
+	Begun     int // attempts
 	// LongestRun is the most that one of its jobs has been seen to compute so far.
 	LongestRun float64
 	moved      []uint32           // the last few jobs that were asked to move to a better machine
@@ -64,6 +64,7 @@ type Job struct {
 	Feared   float32      // what it has left with one chance in ten
 	Urgency  float32      // the time that it needs before the queue's end
 	Done     float64      // run time that its save covers, beyond whole steps
+	size     float32      // that it counts for in turns
 	Lost     float32      // run time that interruptions have cost it in all, if it cannot save
 	AtLeast  float32      // the longest of those runs
 	Fork     float32      // as in spec.Job, until it is raced
@@ -73,7 +74,7 @@ type Job struct {
 
 	Saves        bool
 	Guessed      bool  // need.time is what it is expected to take, and not its user's limit
-	Express      bool  // it is of a small task, and within its user's allowance
+	Express      bool  // it is of a small task that is first in line
 	Earlier      int32 // attempts, and
 	Preempted    int32 // those of them that were stopped on purpose
 	Starved      bool
@@ -163,7 +164,6 @@ type Run struct {
 	Started  float64
 	Held     float64 // how long it had its cores, once it has released them
 	Left     float64 // how much longer it was expected to take, when it was last reviewed
-	Overrun  float64 // seconds past its forecast that its user has been charged for
 	Freed    int64   // the disk that it gave back when only its output was left
 	Index    int     // in grid.running, from 1; 0 if it is not there
 	Step     uint32  // the first that it has not finished

@@ -11,30 +11,27 @@ import (
 // advance on what they have running, over their weight. The advance is the same for every core,
 // so a user's own estimates cannot move their share.
 type User struct {
-	Name, group        string
-	serial             uint64
-	priority           uint64 // in the treaps
-	Weight             float64
-	Used               float64 // decayed core-seconds, as of settled
-	settled            float64
-	cores              int
-	Running            int
-	Stocked            int  // jobs
-	Capped             bool // has as many jobs running as a user may
-	Tasks              int
-	Pilots             int // that serve only this user
-	Share              float64
-	Delayed            int     // transfers
-	Due                int     // jobs
-	Rushed, RushedAt   float64 // core-seconds of small tasks that went first, and when
-	Overrun, OverrunAt float64 // core-seconds by which the jobs that went first have outlasted their forecasts, and when
-	ShortUntil         float64 // when the short tasks that went first will have been paid for
-	Waiting            float64 // core-seconds in the window
-	LinkBytes          float64 // staged because jobs were due; they decay like used
-	priorities         priorities
-	feeds              map[feedKey]*feed
-	seats              []*Seat // by board index; nil where it never had a job
-	seated             []*Seat // the same, without the gaps
+	Name, group string
+	serial      uint64
+	priority    uint64 // in the treaps
+	Weight      float64
+	Used        float64 // decayed core-seconds, as of settled
+	settled     float64
+	Running     int
+	Stocked     int  // jobs
+	Capped      bool // has as many jobs running as a user may
+	Tasks       int
+	Pilots      int // that serve only this user
+	Share       float64
+	Delayed     int     // transfers
+	Due         int     // jobs
+	Waiting     float64 // core-seconds in the window
+	LinkBytes   float64 // staged because jobs were due; they decay like used
+	userTurns
+	priorities priorities
+	feeds      map[feedKey]*feed
+	seats      []*Seat // by board index; nil where it never had a job
+	seated     []*Seat // the same, without the gaps
 }
 
 // shareStep is the relative change of a share below which a user's seats stay where they are.
@@ -66,9 +63,6 @@ func (p *Pilot) Serve(u *User) {
 	}
 }
 
-// Claim is what u's share would be once its jobs in the window have run.
-func (u *User) Claim() float64 { return u.Share + u.Waiting/u.Weight }
-
 func (u *User) seat(b *board) *Seat {
 	if b.index >= len(u.seats) {
 		u.seats = append(u.seats, make([]*Seat, b.index+1-len(u.seats))...)
@@ -89,20 +83,26 @@ func (s *Grid) MostRunning(u *User) int {
 	return most
 }
 
-// Charge brings u's usage up to now, and then changes what it has running.
-func (s *Grid) Charge(u *User, jobs, cores int) {
+// settle brings u's accounts up to now.
+func (s *Grid) settle(u *User) {
 	if dt := s.Now - u.settled; dt > 0 {
 		rate := math.Ln2 / s.Config.HalfLife
 		gone := -math.Expm1(-rate * dt)
-		u.Used += (float64(u.cores)/rate - u.Used) * gone
+		u.Used += (float64(u.all.cores)/rate - u.Used) * gone
 		u.LinkBytes -= u.LinkBytes * gone
 		u.settled = s.Now
+		s.advanceLeads(u, dt)
 	}
+}
+
+// Charge brings u's usage up to now, and then changes what it has running.
+func (s *Grid) Charge(u *User, jobs, cores int) {
+	s.settle(u)
 	u.Running += jobs
 	if limit := s.Limits[u.Name]; jobs < 0 && limit > 0 { // a job that ends has used its part
 		s.Limits[u.Name]--
 	}
-	u.cores += cores
+	u.all.cores += cores
 	capped := u.Running >= s.MostRunning(u)
 	if u.Capped && !capped {
 		for _, r := range s.Regions {
@@ -111,7 +111,7 @@ func (s *Grid) Charge(u *User, jobs, cores int) {
 	}
 	u.Capped = capped
 
-	share := (u.Used + float64(u.cores)*s.Forecast.Typical()/2) / u.Weight
+	share := (u.Used + float64(u.all.cores)*s.Forecast.Typical()/2) / u.Weight
 	if math.Abs(share-u.Share) <= shareStep*u.Share {
 		return
 	}
@@ -124,11 +124,20 @@ func (s *Grid) Charge(u *User, jobs, cores int) {
 	}
 }
 
-// Reweigh brings u's weight and share up to date.
-func (s *Grid) Reweigh(u *User) {
+// Open counts one more task of u's.
+func (s *Grid) Open(u *User) {
+	if u.Tasks++; u.Tasks == 1 {
+		s.members[u.group]++
+		s.reweigh(u)
+		s.weight += u.Weight
+	}
+}
+
+// reweigh brings u's weight and share up to date.
+func (s *Grid) reweigh(u *User) {
 	u.Weight = 1
 	if w := s.Config.GroupWeights[u.group]; w > 0 {
-		u.Weight = w / max(s.Members[u.group], 1)
+		u.Weight = w / max(s.members[u.group], 1)
 	}
 	s.Charge(u, 0, 0)
 }
@@ -136,18 +145,18 @@ func (s *Grid) Reweigh(u *User) {
 // ReviewShares divides each group's weight among its users that have work, settles every account,
 // and forgets users and classes that no longer matter. A user outside any group weighs 1.
 func (s *Grid) ReviewShares() {
-	clear(s.Members)
-	var claims, users float64
+	clear(s.members)
+	var shares, users float64
 	s.weight = 0
 	for _, u := range s.UserList {
 		if u.Tasks > 0 {
-			s.Members[u.group]++
-			claims, users, s.weight = claims+u.Claim(), users+1, s.weight+u.Weight
+			s.members[u.group]++
+			shares, users, s.weight = shares+u.Share, users+1, s.weight+u.Weight
 		}
 	}
-	s.meanClaim = claims / max(users, 1)
+	s.meanShare = shares / max(users, 1)
 	s.UserList = slices.DeleteFunc(s.UserList, func(u *User) bool {
-		s.Reweigh(u)
+		s.reweigh(u)
 		if u.Tasks > 0 || u.Running > 0 {
 			return false
 		}
@@ -155,6 +164,7 @@ func (s *Grid) ReviewShares() {
 			f.Class.feeds = Without(f.Class.feeds, f)
 		}
 		clear(u.feeds)
+		u.queue = nil
 		if u.Pilots > 0 || u.Used > s.Config.Lease/1000 {
 			return false
 		}
@@ -168,18 +178,4 @@ func (s *Grid) ReviewShares() {
 		delete(s.classes, c.classKey)
 		return true
 	})
-}
-
-// Lag is the part of its due that u has not had, if u has so much work that one region could not make that up.
-func (s *Grid) Lag(u *User) float64 {
-	return max(0, 1-u.Share/(s.Waterline+1e-9)) * min(1, max(0, 8*u.Waiting/(s.Work+1)-0.5))
-}
-
-// Light reports whether u asks for little.
-func (s *Grid) Light(u *User) bool { return u.Claim() < s.Weights.Light*s.meanClaim }
-
-// Favoured reports whether u asks for little, lags, or runs less than half of an equal share and is owed more.
-// Such a user's jobs do not give way to shorten the night.
-func (s *Grid) Favoured(u *User) bool {
-	return s.Light(u) || s.Lag(u) > s.Weights.Lag || u.Share < s.Waterline && float64(u.cores) < s.Capacity*u.Weight/s.weight/2
 }

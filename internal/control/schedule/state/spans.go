@@ -70,6 +70,7 @@ const (
 	smallDepth  = iota
 	unseenDepth // too few are there to judge it by
 	longDepth   // they must soon start
+	turnDepth   // it is in turn
 )
 
 func (s *Grid) depth(t *Task) int {
@@ -78,10 +79,12 @@ func (s *Grid) depth(t *Task) int {
 		return smallDepth
 	case len(t.Waiting) < FeedFloor:
 		return unseenDepth
-	case s.Pressure(t.Waiting[0]) > s.Weights.Critical/2:
+	case s.Pressure(t.Waiting[0]) > s.Weights.Critical/2, t.Soon():
 		return longDepth
+	case s.InTurn(t):
+		return turnDepth
 	}
-	return longDepth + len(t.Waiting)/FeedFloor
+	return turnDepth + len(t.Waiting)/FeedFloor
 }
 
 // Postpone leaves jobs outside the window until f's turn comes.

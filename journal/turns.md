@@ -1,0 +1,3 @@
+# One turn for each task
+
+The trials are being written up.
