@@ -150,6 +150,8 @@ func (ps *peers) offer(ctx context.Context, file *api.File) {
 // Look implements api.TreesHandler.
 func (s *server) Look(ctx context.Context, req *api.LookForTreesRequest) (*api.LookForTreesResponse, error) {
 	resp := &api.LookForTreesResponse{}
+	ctx, cancel := context.WithTimeout(ctx, peerPatience/2) // a slow tape API must not have this origin taken for silent
+	defer cancel()
 	for _, file := range req.GetFiles() {
 		state := &api.TreeState{UnderWay: s.trees.preparing.find(key(file)) != nil}
 		state.Kept = s.trees.has(file)

@@ -34,12 +34,18 @@ const (
 
 var errNoTapeAPI = errors.New("it has no tape API")
 
+// unanswered is the error of a server that is away or busy.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() error { return u.error }
+
 // Tape brings files to disk in bulk, through the WLCG Tape REST API, if the archive's server announces one.
 // It never fails a read: whatever goes wrong is reported, and the file is then asked for as if it were on disk.
 // A nil Tape is that of an archive which can have none.
 type Tape struct {
 	server    *server
 	looked    chan struct{} // closed after the first look for the API
+	heard     atomic.Bool   // the server has answered a look
 	endpoint  atomic.Pointer[url.URL]
 	asked     chan *tapeFile // to be located
 	wanted    chan *tapeFile // to be recalled
@@ -55,8 +61,9 @@ type Tape struct {
 type tapeFile struct {
 	path    string // on the server
 	asked   time.Time
-	located chan struct{} // closed once offline is set
+	located chan struct{} // closed once offline and placed are set
 	offline bool
+	placed  bool // the API has answered
 	expiry  *time.Timer
 	recall  sync.Once
 	ready   chan struct{} // closed once its recall has ended
@@ -79,8 +86,16 @@ func (t *Tape) Recalling() int64 {
 	return t.recalling.Load()
 }
 
-// Offline reports whether a file is known to be only on tape.
-func (t *Tape) Offline(ctx context.Context, name string) bool { return t.locate(ctx, name) != nil }
+// Offline reports whether a file may be only on tape. It is for reads that can wait, since a door may recall whatever is read.
+func (t *Tape) Offline(ctx context.Context, name string) bool {
+	if t == nil {
+		return false
+	} else if !closed(ctx, t.looked) || !t.heard.Load() {
+		return true
+	}
+	f := t.ask(name)
+	return f != nil && (!closed(ctx, f.located) || f.offline || !f.placed)
+}
 
 // Await returns when a file may be read, or ctx ends.
 func (t *Tape) Await(ctx context.Context, name string) {
@@ -107,9 +122,9 @@ func (t *Tape) send(to chan<- *tapeFile, f *tapeFile) {
 	}
 }
 
-// locate returns the file if it is only on tape.
-func (t *Tape) locate(ctx context.Context, name string) *tapeFile {
-	if t == nil || !closed(ctx, t.looked) || t.endpoint.Load() == nil {
+// ask has a file located, unless there is no API.
+func (t *Tape) ask(name string) *tapeFile {
+	if t.endpoint.Load() == nil {
 		return nil
 	}
 	full := path.Clean(t.server.url(name).Path)
@@ -122,6 +137,18 @@ func (t *Tape) locate(ctx context.Context, name string) *tapeFile {
 	t.mu.Unlock()
 	if !known {
 		go t.send(t.asked, f)
+	}
+	return f
+}
+
+// locate returns the file if it is known to be only on tape.
+func (t *Tape) locate(ctx context.Context, name string) *tapeFile {
+	if t == nil || !closed(ctx, t.looked) {
+		return nil
+	}
+	f := t.ask(name)
+	if f == nil {
+		return nil
 	}
 	glance, cancel := context.WithDeadline(ctx, f.asked.Add(tapeGlance))
 	defer cancel()
@@ -201,10 +228,14 @@ func (t *Tape) discover(ctx context.Context) {
 	defer time.AfterFunc(tapeQuiet, looked).Stop()
 	for {
 		rest := time.Hour
-		if endpoint, err := t.findEndpoint(ctx); err == nil || errors.Is(err, errNoTapeAPI) {
+		endpoint, err := t.findEndpoint(ctx)
+		if err == nil || errors.Is(err, errNoTapeAPI) {
 			t.endpoint.Store(endpoint)
 		} else {
 			rest = tapeMemory
+		}
+		if !errors.As(err, new(unanswered)) {
+			t.heard.Store(true)
 		}
 		looked()
 		if !sleep(ctx, rest) {
@@ -258,10 +289,12 @@ func (t *Tape) call(ctx context.Context, u *url.URL, question, answer any) error
 	}
 	resp, err := t.server.do(ctx, method, u, header, body)
 	if err != nil {
-		return err
+		return unanswered{err}
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode/100 != 2 {
+	if busy(resp) {
+		return unanswered{t.server.refusal(u.Path, resp)}
+	} else if resp.StatusCode/100 != 2 {
 		return t.server.refusal(u.Path, resp)
 	}
 	return json.NewDecoder(io.LimitReader(resp.Body, 64<<20)).Decode(answer)
@@ -296,6 +329,9 @@ func (t *Tape) askWhere(ctx context.Context, endpoint *url.URL, files map[string
 		if f := files[path.Clean(place.Path)]; f != nil {
 			f.offline = strings.EqualFold(place.Locality, "TAPE")
 		}
+	}
+	for _, f := range files {
+		f.placed = err == nil
 	}
 	return err
 }

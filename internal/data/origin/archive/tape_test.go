@@ -88,6 +88,43 @@ func TestABrokenTapeAPIFailsNoRead(t *testing.T) {
 	}
 }
 
+// A door may recall whatever is read, so work that nobody waits for must not guess.
+func TestAFileIsOfflineUntilTheServerHasSaidOtherwise(t *testing.T) {
+	for _, c := range []struct {
+		call         string
+		status       int // or else it is only slow
+		tape, onDisk bool
+	}{
+		{"/archiveinfo", 0, true, false},
+		{"/archiveinfo", http.StatusForbidden, true, true},
+		{tapeDiscovery, 0, true, true},
+		{tapeDiscovery, http.StatusServiceUnavailable, true, true},
+		{tapeDiscovery, http.StatusNotFound, false, false},
+		{tapeDiscovery, http.StatusForbidden, false, false}, // as for any path that a server does not export
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			site, mended := &remotetest.Tape{}, time.Now().Add(tapeMemory/2)
+			tape := TapeOf(open(t, Config{Location: "https://example.com/store/", Access: remotetest.InMemory(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, c.call) && time.Now().Before(mended) {
+					if c.status != 0 {
+						w.WriteHeader(c.status)
+						return
+					}
+					sleep(t.Context(), 4*tapeGlance)
+				}
+				site.ServeHTTP(w, r)
+			}))}))
+			go tape.Run(t.Context(), func(error) {})
+			if onTape, onDisk := tape.Offline(t.Context(), "a.tape"), tape.Offline(t.Context(), "b"); onTape != c.tape || onDisk != c.onDisk {
+				t.Errorf("%+v: got %v and %v", c, onTape, onDisk)
+			}
+			if time.Sleep(3 * tapeMemory); tape.Offline(t.Context(), "b") {
+				t.Errorf("%+v: a file on disk stays offline", c)
+			}
+		})
+	}
+}
+
 func TestARefusedRequestIsMadeSmaller(t *testing.T) {
 	for _, call := range []string{"/stage", "/archiveinfo"} {
 		synctest.Test(t, func(t *testing.T) {
