@@ -151,6 +151,10 @@ var handlers = sync.OnceValue(func() map[uint64]handler {
 	for _, call := range []uint64{unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE} {
 		all[call] = reads(0).in()
 	}
+	// The tracer must see these, and where both filters stop it is given only this one's index.
+	for _, call := range []uint64{unix.SYS_MOUNT, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT, unix.SYS_OPEN_TREE, unix.SYS_OPEN_TREE_ATTR, unix.SYS_FSOPEN} {
+		all[call] = unsaved("mounts").in()
+	}
 	for _, call := range harmless() {
 		all[call] = handler{}.in()
 	}

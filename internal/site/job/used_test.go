@@ -57,6 +57,17 @@ func TestEveryWayToAFileOfTheSoftwareIsChecked(t *testing.T) {
 	}
 }
 
+// The filter that follows a program for its saves must leave these calls to the tracer's.
+func TestAProgramThatItsPilotSavesIsSeenToChangeItsMounts(t *testing.T) {
+	r := newTracedRotting(t)
+	if err := r.runner.cfg.Sandboxes.Saving(); err != nil {
+		t.Skip(err)
+	}
+	b := autoSaved(shell("mkdir m; unshare -rm sh -c 'mount --rbind /opt/env m && cat m/table' || cat /opt/env/table; " + pause))
+	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
+	r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
+}
+
 func TestSoftwareThatHasAnotherNameIsCheckedWhole(t *testing.T) {
 	for at, use := range map[string]string{
 		"/lib/tess-env": "cat /lib/tess-env/table", // most machines have a link there
