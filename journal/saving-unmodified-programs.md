@@ -43,7 +43,7 @@ A clock that cannot be stopped ends saving when it is read. If a gap has been hi
 - Each pause and each move looks like 10 ms, or a coarse clock could go back. Threads stop up to half a second apart, and a declined save is a stall of that length at most.
 - The true time, from any other machine. Its own date is behind by the sum of its gaps.
 - Counters of the whole machine: the lines of `/proc/stat`, the idle time in `/proc/uptime`, load, free memory, and `/proc/1`. Its own counts of faults and bytes in `/proc` start again.
-- The host's name, its cores, and its priority, affinity and locked pages, which are not put back.
+- The host's name in `/etc`, its cores in `/proc/PID/status`, and the core that it is on. Its priority and locked pages are not put back.
 - The blocks of a file, and the inode and dates of a file outside its folders that it has not opened. A name that was missing may be there.
 
 So it stays an option until a tester has tried hard. A default would also put the costs below on every long job.
@@ -118,6 +118,8 @@ A model tester who had written none of this got wrong answers with exit 0 within
 | 5269 | A file made with `O_TMPFILE` came back on another mount, and could not be named. | It comes back on its own, with its mode. |
 | 5270 | `rdtsc` takes 13 µs. | Open. A limit on its rate would also catch idle threads that spin on it, as OpenBLAS's do. |
 | 5271 | The fix of 5260 ranked new names last, so a loop that wrote beside what it read went on into its own outputs. | New names come first. |
+| 5272, 5273 | A file named after the host had 1 line of 20, and work shared out by the number of cores gave a wrong sum. Both had been listed as visible. | `uname` and `sched_getaffinity` tell of the first machine, and the class has the number of processors. A program that pins itself needs the same cores. |
+| 5274 | A loop that calls `clock()` or `fstat` every 15 µs made 2.7 times fewer toys in its budget, with no save at all. | Open: each is a stop. |
 
 Also open: `rdtsc` unblocks `SIGSEGV` in a program that has no handler for it, and an `flock` that only a mapping holds is lost.
 
@@ -136,4 +138,4 @@ Go, Perl, bash, `xz -T2` and asyncio ran to their ends through 29 to 113 each. A
 
 Writing the tests found one more slip: a step that was left out after its image had been refused kept the image's part of the log.
 
-**Not tried:** a second machine, another kernel, cgroups, and images of over 1 GB on a grid. The class is the processor's model and features and the kernel's series, which is likely stricter than it need be.
+**Not tried:** a second machine, another kernel, cgroups, and images of over 1 GB on a grid. The class is the processors' number, model and features and the kernel's series, which is likely stricter than it need be.

@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Class names the machines that can resume each other's images: those with one processor and one series of Linux.
+// Class names the machines that can resume each other's images: those with so many of one processor, and one series of Linux.
 // It is empty on a machine that cannot save.
 func Class() string {
 	var kernel unix.Utsname
@@ -32,7 +32,8 @@ func Class() string {
 	if runtime.GOARCH != "amd64" || err != nil || unix.Uname(&kernel) != nil {
 		return ""
 	}
-	return classOf(string(processors), unix.ByteSliceToString(kernel.Release[:]))
+	possible, _ := os.ReadFile("/sys/devices/system/cpu/possible") // by which programs size their tables
+	return classOf(string(processors)+"\npossible: "+string(possible), unix.ByteSliceToString(kernel.Release[:]))
 }
 
 // classOf goes by the model's name too, which fixes the rate of the time stamp counter.
@@ -40,6 +41,11 @@ func classOf(processors, release string) string {
 	first, _, _ := strings.Cut(processors, "\n\n")
 	version := strings.SplitN(release+"..", ".", 3)
 	text := version[0] + "." + version[1] + "\n"
+	for line := range strings.Lines(processors) {
+		if strings.HasPrefix(line, "processor") || strings.HasPrefix(line, "possible") {
+			text += line
+		}
+	}
 	for line := range strings.Lines(first) {
 		if name, _, _ := strings.Cut(line, ":"); slices.Contains([]string{"vendor_id", "cpu family", "model", "model name", "flags"}, strings.TrimSpace(name)) {
 			text += line

@@ -16,12 +16,13 @@ import (
 func TestAClassIsAProcessorAndASeriesOfLinux(t *testing.T) {
 	const one = "processor\t: 0\nvendor_id\t: A\ncpu family\t: 6\nmodel\t\t: 143\nmodel name\t: B\ncpu MHz\t\t: 2000\nflags\t\t: sse avx\n\nprocessor\t: 1\n"
 	class := classOf(one, "6.1.0-9")
-	if classOf(strings.Replace(one, "2000", "2100", 1)+"\nprocessor\t: 2\n", "6.1.7-12") != class {
-		t.Error("a clock's speed, more cores or a kernel's fixes make another class")
+	if classOf(strings.Replace(one, "2000", "2100", 1), "6.1.7-12") != class {
+		t.Error("a clock's speed or a kernel's fixes make another class")
 	}
-	for _, other := range []string{classOf(one, "6.10.0"), classOf(strings.Replace(one, " avx", "", 1), "6.1.0-9"), classOf(strings.Replace(one, "143", "85", 1), "6.1.0-9")} {
+	for _, other := range []string{classOf(one, "6.10.0"), classOf(one+"\nprocessor\t: 2\n", "6.1.0-9"),
+		classOf(strings.Replace(one, " avx", "", 1), "6.1.0-9"), classOf(strings.Replace(one, "143", "85", 1), "6.1.0-9")} {
 		if other == class {
-			t.Error("another kernel, feature or model has the same class")
+			t.Error("another kernel, feature, model or number of cores has the same class")
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // format changes with anything in an image, or in the vDSO that its memory holds. An image of another is refused.
-const format = "tess image 4\n"
+const format = "tess image 5\n"
 
 const imageName = "image"
 
@@ -25,6 +25,7 @@ type image struct {
 	Class      string
 	Clocks     reading
 	Generation uint64
+	Host       host
 	Booted     int64
 	LastID     int
 	Inherited  limits
@@ -77,6 +78,7 @@ type thread struct {
 	Signals   []signal
 	Notes     trace.Notes
 	Spent     usage
+	Pin       *unix.CPUSet
 	Started   int64
 
 	ClearedAtExit, RobustList uint64

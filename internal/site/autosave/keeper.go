@@ -22,6 +22,7 @@ type Keeper struct {
 	given map[string]given // the files that the program found in its folders
 
 	clocks    clocks
+	first     *host // nil until it has moved
 	booted    int64 // the second at which the program's first machine did
 	disguises disguises
 	listings  map[[2]uint64]*listing // by the real device and inode

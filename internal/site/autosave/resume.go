@@ -103,12 +103,14 @@ func (k *Keeper) Resume(f *trace.Frozen) (err error) {
 		q := p.puppet
 		for _, t := range p.Threads {
 			q.id = t.ID
+			l.pin(q, t.Pin)
 			k.threads[t.ID], k.started[t.ID] = t.Spent.since(q.usage(unix.RUSAGE_THREAD)), t.Started
 		}
 		k.spent[p.ID] = &spent{Own: p.Spent.Own.since(q.usage(unix.RUSAGE_SELF)), Children: p.Spent.Children}
 		k.change(p.ID, func(t *traits) { *t = p.Traits })
 	}
 	k.clocks.Generation, k.booted, k.disguises.seed = l.Generation, l.Booted, new(maphash.MakeSeed())
+	k.first = new(l.Host)
 	k.clocks.set(l.Clocks)
 	for _, p := range l.living() {
 		p.letGo(&k.clocks)

@@ -38,7 +38,7 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File,
 	defer catch(&err)
 	k.checkTraits()
 	s := &saving{Keeper: k, frozen: f, since: time.Now(), names: map[uint64]string{}, objects: map[objectKey]int{}, mapped: map[int]map[[2]uint64]bool{}}
-	s.image = image{Class: Class(), Clocks: k.clocks.read(), Booted: k.booted, LastID: lastID(), Inherited: *k.inherited}
+	s.image = image{Class: Class(), Clocks: k.clocks.read(), Host: k.shownHost(), Booted: k.booted, LastID: lastID(), Inherited: *k.inherited}
 	s.listProcesses()
 	defer s.release()
 	for _, p := range s.living() {
@@ -266,7 +266,7 @@ func (s *saving) survey(p *process) {
 		if ask[int32](q, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, q.pad) != 0 {
 			decline("a process is to be signalled when its parent ends")
 		}
-		t.Name = strings.TrimSuffix(read(proc(t.ID, "comm")), "\n")
+		t.Pin, t.Name = pinOf(t.ID), strings.TrimSuffix(read(proc(t.ID, "comm")), "\n")
 		t.ClearedAtExit = ask[uint64](q, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, q.pad)
 		t.RobustList = ask[uint64](q, unix.SYS_GET_ROBUST_LIST, 0, q.pad, q.pad+8)
 		t.SignalStack = ask[[3]uint64](q, unix.SYS_SIGALTSTACK, 0, q.pad)

@@ -136,7 +136,7 @@ func limitsTime(arg int) handler {
 	}}.in()
 }
 
-// clockFile sorts the files of /proc and /sys that tell the time: into those that the keeper rewrites, and those that it cannot.
+// clockFile sorts the files of /proc and /sys that tell the time or the host's name: into those that the keeper rewrites, and those that it cannot.
 func clockFile(path string) (rewritten, exposes bool) {
 	name := path[strings.LastIndexByte(path, '/')+1:]
 	if strings.HasPrefix(path, "/sys/") {
@@ -145,7 +145,7 @@ func clockFile(path string) (rewritten, exposes bool) {
 	if !strings.HasPrefix(path, "/proc/") || strings.HasPrefix(path, "/proc/1/") {
 		return false, false
 	}
-	return name == "uptime" || name == "stat", name == "sched" || name == "schedstat" || name == "timer_list" || name == "rtc"
+	return path == hostnameFile || name == "uptime" || name == "stat", name == "sched" || name == "schedstat" || name == "timer_list" || name == "rtc"
 }
 
 // reads is for a call that reads from the file in an argument. Only read and pread can be answered with another text.
@@ -201,6 +201,9 @@ func (k *Keeper) shownText(path, text string) string {
 	now := k.clocks.read()
 	var process, thread int
 	switch _, _ = fmt.Sscanf(path, "/proc/%d/task/%d", &process, &thread); {
+	case path == hostnameFile:
+		name := k.shownHost().Name.Nodename
+		return unix.ByteSliceToString(name[:]) + "\n"
 	case path == "/proc/uptime":
 		_, idle, _ := strings.Cut(text, " ")
 		return fmt.Sprintf("%d.%02d %s", now.Clocks[unix.CLOCK_BOOTTIME]/1e9, now.Clocks[unix.CLOCK_BOOTTIME]/1e7%100, idle)

@@ -95,7 +95,7 @@ func (m *mover) beginsAgain(cause string) {
 }
 
 func TestAResumedProgramHasAllThatItHad(t *testing.T) {
-	for _, program := range []string{"files", "family", "pools", "forks", "edges", "waits", "handler", "library"} {
+	for _, program := range []string{"files", "family", "pools", "forks", "pinned", "cores", "edges", "waits", "handler", "library"} {
 		t.Run(program, func(t *testing.T) {
 			m := newMover(t, program)
 			m.b.Needs.Resources.MemoryBytes = 200 << 20

@@ -3,12 +3,15 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.org/tess/internal/site/autosave"
 )
@@ -45,6 +48,57 @@ func TestAProgramDoesNotSeeThePauseOfAnImage(t *testing.T) {
 	must(t, cmp.Or(err, os.WriteFile(box.Work()+"/gate", nil, 0o644)))
 	if _, err := fmt.Fscanln(printed, &after); err != nil || after < before || after-before > time.Since(began)-pause+50*time.Millisecond {
 		t.Errorf("it saw %v go by, of %v (%v)", after-before, time.Since(began), err)
+	}
+}
+
+func TestAResumedProgramCountsTheCoresOfItsFirstMachine(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, Config{})
+	if err := h.Saving(); err != nil {
+		t.Skip(err)
+	}
+	from, counts := "", [2]int{}
+	for i := range counts {
+		box, err := h.Acquire(Tenant{Images: true})
+		must(t, err)
+		defer h.Release(box)
+		must(t, box.Ready())
+		if i > 0 {
+			var own, one unix.CPUSet
+			must(t, cmp.Or(unix.SchedGetaffinity(0, &own), os.WriteFile(box.Inputs()+"/gate", nil, 0o644)))
+			for core := 0; one.Count() == 0; core++ {
+				if own.IsSet(core) {
+					one.Set(core)
+				}
+			}
+			must(t, unix.SchedSetaffinity(box.supervisor.Pid, &one))
+		}
+		images, err := NewImages(from)
+		must(t, err)
+		defer images.Close()
+		printed, stdout := io.Pipe()
+		cmd := script("nproc; until [ -e ../in/gate ]; do sleep 0.01; done; nproc", stdout)
+		cmd.Images = images
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() {
+			result, err := box.Run(ctx, cmd)
+			_ = stdout.CloseWithError(cmp.Or(err, errors.New(result.Refused)))
+		})
+		_, err = fmt.Fscanln(printed, &counts[i])
+		for tries := 0; i == 0 && from == "" && tries < 100; tries++ {
+			dir := t.TempDir()
+			if _, _, declined := images.Take(dir, func([]autosave.Connection) ([][]byte, error) { return nil, nil }); declined == nil {
+				from = dir
+			}
+		}
+		cancel()
+		_ = printed.Close()
+		running.Wait()
+		must(t, err)
+	}
+	if counts[0] != counts[1] {
+		t.Error("it counted", counts)
 	}
 }
 

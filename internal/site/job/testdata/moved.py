@@ -281,6 +281,19 @@ def crashes():
         ctypes.string_at(0)
 
 
+def cores():
+    ask = lambda: (os.sched_getaffinity(0), os.uname(), open("/proc/sys/kernel/hostname").read(), subprocess.check_output("nproc", env={}))
+    before = ask()
+    yield
+    assert ask() == before
+
+
+def pinned():
+    os.sched_setaffinity(0, one := {max(os.sched_getaffinity(0))})
+    yield
+    assert os.sched_getaffinity(0) == one
+
+
 def limits():
     yield
     resource.setrlimit(resource.RLIMIT_CPU, (999, 999))
