@@ -84,5 +84,6 @@ These are `real-8k`, on seeds 5201 to 5212, on which nothing above was tuned.
 The aims for losses are met: under 5 minutes with notice, and under 20 without. **The aim of finishing within 0.05 of hand-written checkpoints is missed, and classes are the whole gap.**
 With a class for each site, images save a third of the work that is done again, and bring 90% of the work 0.01 sooner, but the last job no sooner.
 A site that is down takes its class with it, and a long job on a slow site cannot move to a faster one.
+The last jobs of two bad nights were long ones that had started late. Giving jobs with images the head start of those that cannot save did not help: +0.02 ± 0.07 on eight seeds.
 
 What would close it is wider classes: hiding from a program the processor's features that some machines lack, so that its image resumes on all of them.
