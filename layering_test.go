@@ -147,7 +147,7 @@ func TestRenamesAreDurable(t *testing.T) {
 		`internal/platform/durable/`,
 		`internal/bench/`,
 		`internal/site/(job|sandbox|pilot)/`,                                                  // a pilot's files end with it
-		`internal/data/(blockstore/index|cache/stats|origin/trees)\.go`, `client/partial\.go`, // what is lost is made again
+		`internal/data/(blockstore/index|cache/stats|origin/shelf)\.go`, `client/partial\.go`, // what is lost is made again
 		`internal/site/factory/factory\.go`, // a pilot's log
 		`internal/platform/dirlock/`,        // a lock ends with its holder
 	}, "|") + `)`)

@@ -53,7 +53,7 @@ def test_the_warning_gives_a_command_that_saves():
     with pytest.warns(UserWarning, match="cannot save") as caught:
         tess.submit(["sh", "-c", "echo '{inputs}'"], dataset="tree", files_per_job=4, env={"A": "b c"})
     commands = [line for line in str(caught[0].message).splitlines() if line.strip().startswith("tess submit")]
-    assert len(commands) == 2
+    assert len(commands) == 3
     for command in commands:
         done = subprocess.run(command, shell=True, capture_output=True, text=True, check=True)
         assert done.stderr == ""
