@@ -16,6 +16,10 @@ import (
 // askedAtOnce bounds the jobs in one question.
 const askedAtOnce = 10_000
 
+// answerPatiences is how long the leader may take. It reads each job from its disk, in turn with users' listings,
+// and does so in vain for a server that has given up.
+const answerPatiences = 10
+
 // dropEnded frees the saves and parts of the jobs that will never run again.
 func (s *service) dropEnded(ctx context.Context) error {
 	custody := api.NewCustodyClient(s.node.Control, dial.MatchmakerURL)
@@ -25,7 +29,7 @@ func (s *service) dropEnded(ctx context.Context) error {
 			for _, j := range jobs {
 				req.Jobs = append(req.Jobs, j.id())
 			}
-			resp, err := custody.Ended(dial.WithPatience(ctx, liveness.Patience(s.node.Directory().Lease())), req)
+			resp, err := custody.Ended(dial.WithPatience(ctx, answerPatiences*liveness.Patience(s.node.Directory().Lease())), req)
 			if err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -18,15 +19,19 @@ import (
 // oneEnded is a leader by which only the job of that number has ended.
 type oneEnded struct {
 	api.UnimplementedCustodyHandler
-	job uint32
+	job   uint32
+	takes time.Duration
 }
 
 func (o oneEnded) Ended(_ context.Context, req *api.EndedRequest) (*api.EndedResponse, error) {
+	time.Sleep(o.takes)
 	return &api.EndedResponse{Jobs: slices.DeleteFunc(req.GetJobs(), func(id *api.AttemptID) bool { return id.GetJob() != o.job })}, nil
 }
 
-func (r *region) end(job uint32) {
-	path, h := api.NewCustodyHandler(oneEnded{job: job})
+func (r *region) end(job uint32) { r.lead(oneEnded{job: job}) }
+
+func (r *region) lead(leader oneEnded) {
+	path, h := api.NewCustodyHandler(leader)
 	r.Matchmaker.Handle(path, h, auth.Control, api.Role_ROLE_CACHE, api.Role_ROLE_STORE)
 }
 
@@ -89,6 +94,18 @@ func TestALastCacheDrainsOverTheProgressOfAJobThatHasEnded(t *testing.T) {
 	r.awaitUnhanded(only, 2)
 	r.setState(only, api.SetNodeStateRequest_STATE_DRAINING)
 	r.end(0)
+	r.awaitUnhanded(only, 0)
+}
+
+// Bug 5104.
+func TestABusyLeaderIsWaitedForToSayWhichJobsHaveEnded(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	only := r.caches["cache-0"]
+	r.plant(attempt(0, 1), 1, only)
+	r.awaitUnhanded(only, 1)
+	r.setState(only, api.SetNodeStateRequest_STATE_DRAINING)
+	r.lead(oneEnded{takes: 3 * liveness.Patience(r.Directory().Lease())})
 	r.awaitUnhanded(only, 0)
 }
 
