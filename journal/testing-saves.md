@@ -62,7 +62,7 @@ In the other, two ROOT jobs with images of 85 and 118 MB had not ended after 120
 The saves' format showed no fault, and no clock showed a gap. Yet the saver should not be the default:
 
 - Three of the wrong answers needed only a few ordinary lines of shell or Python, and each had been on the list of what a program can still see. That list still has free memory, `/proc` and files that it has not opened.
-- The finds had not stopped: each of the first four rounds gave a wrong answer, and one came from a fix.
+- The finds had not stopped: four of the first five rounds of new programs gave a wrong answer or a loss, and one came from a fix.
 - A program with a budget of its own and `clock()` in its loop does a third of the work, and exits 0. A default must not do that to somebody who did not ask.
 
 It could become the default once `clock()`, `fstat` and `rdtsc` are cheap or end saving when they are frequent, jobs have moved between real machines, and a fresh tester has found nothing.

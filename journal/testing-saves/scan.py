@@ -1,7 +1,13 @@
-import os, time
+import os
+import time
+from pathlib import Path
+
 os.mkdir("d")
-for i in range(10): open(f"d/run{i}","w").write("1")
-total=0
+for i in range(10):
+    Path(f"d/run{i}").write_text("1")
+total = 0
 for e in os.scandir("d"):  # one getdents gives all ten
-    total+=int(open(e).read()); open(e.path+".fit","w").write("1"); time.sleep(.8)
+    total += int(Path(e).read_text())
+    Path(e.path + ".fit").write_text("1")
+    time.sleep(0.8)
 print(total)
