@@ -129,7 +129,7 @@ Also open: `rdtsc` unblocks `SIGSEGV` in a program that has no handler for it, a
 
 Each is reclaimed 20 times, one time in five by `SIGKILL`, and its pilots' folders are on ext4 or tmpfs at random.
 
-With the last seed **all 13 matched, after 259 reclaims and 255 resumes, with none refused**, while caches were killed 41 times. A later seed, after the first fixes above, gave the same. They are uproot on a copy, a streamed file and HTTP; a ROOT loop over `root://`;
+With a fresh seed, before the fixes above, **all 13 matched, after 259 reclaims and 255 resumes, with none refused**, while caches were killed 41 times. Two more seeds gave the same. The last, with all those fixes but that of 5272 and 5273, had 260 reclaims, 255 resumes and 38 kills of caches. They are uproot on a copy, a streamed file and HTTP; a ROOT loop over `root://`;
 threaded RDataFrame; a ROOT macro; RooFit; Pythia; a numpy fit of 200 MB; `multiprocessing`; Dask with SQLite; a pipeline under `timeout`; and `make` with `g++`.
 The HTTP one ended after 19 reclaims, and the logs of the `root://` one, which show its URL, were not compared.
 

@@ -1,8 +1,13 @@
 # The Pythia generator, with one growing output.
-import sys, pythia8
+import sys
+
+import pythia8
+
 p = pythia8.Pythia(sys.prefix + "/share/Pythia8/xmldoc", False)
-for s in ("Beams:eCM=13000", "Top:all=on", "Print:quiet=on", "Random:setSeed=on", "Random:seed=7"): p.readString(s)
+for s in ("Beams:eCM=13000", "Top:all=on", "Print:quiet=on", "Random:setSeed=on", "Random:seed=7"):
+    p.readString(s)
 p.init()
 with open("out", "w") as out:
     for i in range(4500):
-        if p.next(): print(i, p.event.size(), p.event[p.event.size() - 1].pT().hex(), file=out)
+        if p.next():
+            print(i, p.event.size(), p.event[p.event.size() - 1].pT().hex(), file=out)

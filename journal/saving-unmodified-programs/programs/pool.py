@@ -1,7 +1,13 @@
 # A pool of two processes, with large results.
-import hashlib, multiprocessing, random
+import multiprocessing
+import random
+
+
 def f(i):
     r = random.Random(i)
     return [r.gauss(0, 1) for _ in range(100_000)]
+
+
 with multiprocessing.Pool(2) as p, open("out", "w") as out:
-    for part in p.imap(f, range(900)): print(sum(part).hex(), file=out)
+    for part in p.imap(f, range(900)):
+        print(sum(part).hex(), file=out)

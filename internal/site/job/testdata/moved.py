@@ -1,5 +1,20 @@
 """Programs for images_test.go. Each sets something up, is moved to another sandbox at its yield, and checks that nothing has changed."""
-import ctypes, fcntl, mmap, os, resource, select, signal, socket, struct, subprocess, sys, threading, time
+# These programs leave files open and keep names unused on purpose.
+# ruff: noqa: SIM115, E731, F841, B905
+
+import ctypes
+import fcntl
+import mmap
+import os
+import resource
+import select
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
 
 shown = sys.argv[2]  # a read-only folder, in which the test makes "gate" once the program has left
 libc = ctypes.CDLL(None, use_errno=True)
@@ -37,10 +52,17 @@ def file_date():
 def clocks():
     readers = {f"clock {c}": lambda c=c: time.clock_gettime(c) for c in (0, 1, 4, 5, 6, 7, 11)}
     readers |= {
-        "raw clock_gettime": lambda: raw(228, 0)[0], "raw gettimeofday": lambda: raw(96)[0], "raw time": lambda: raw(201)[0],
-        "time": lambda: libc.time(None), "sysinfo": lambda: raw(99)[0], "times": lambda: os.times().elapsed, "file": file_date,
+        "raw clock_gettime": lambda: raw(228, 0)[0],
+        "raw gettimeofday": lambda: raw(96)[0],
+        "raw time": lambda: raw(201)[0],
+        "time": lambda: libc.time(None),
+        "sysinfo": lambda: raw(99)[0],
+        "times": lambda: os.times().elapsed,
+        "file": file_date,
         "uptime": lambda: float(open("/proc/uptime").read().split()[0]),
-        "uptime by a shell": lambda: float(subprocess.check_output("read up idle < /proc/uptime; echo $up", shell=True)),
+        "uptime by a shell": lambda: float(
+            subprocess.check_output("read up idle < /proc/uptime; echo $up", shell=True)
+        ),
         "a new process": lambda: float(subprocess.check_output(["date", "+%s.%N"])),
     }
     ticks, began = counter(), time.monotonic()
@@ -49,9 +71,16 @@ def clocks():
         pass
     rate = (counter() - ticks) / (time.monotonic() - began)
     readers["counter"] = lambda: counter() / rate
-    cpu = [time.process_time, time.thread_time, lambda: sum(os.times()[:2]), lambda: sum(os.times()[2:4]), lambda: stat_field(14) / 100,
-           lambda: resource.getrusage(resource.RUSAGE_SELF).ru_utime, lambda: resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime,
-           lambda: time.clock_gettime(time.pthread_getcpuclockid(threading.get_ident()))]
+    cpu = [
+        time.process_time,
+        time.thread_time,
+        lambda: sum(os.times()[:2]),
+        lambda: sum(os.times()[2:4]),
+        lambda: stat_field(14) / 100,
+        lambda: resource.getrusage(resource.RUSAGE_SELF).ru_utime,
+        lambda: resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime,
+        lambda: time.clock_gettime(time.pthread_getcpuclockid(threading.get_ident())),
+    ]
     fixed = lambda: (stat_field(22), [l for l in open("/proc/stat") if l.startswith("btime")])
     before, used, constants = {name: read() for name, read in readers.items()}, [read() for read in cpu], fixed()
     yield
@@ -73,9 +102,14 @@ def waits():
     took, began = {}, time.monotonic()
     pause = lambda: ctypes.byref((ctypes.c_long * 2)(3, 0))
     kinds = {
-        "sleep": lambda: time.sleep(3), "lock": lambda: threading.Event().wait(3), "nanosleep": lambda: libc.nanosleep(pause(), None),
-        "poll": lambda: libc.poll(None, 0, 3000), "select": lambda: libc.select(0, None, None, None, pause()), "epoll": lambda: select.epoll().poll(3),
-        "futex": lambda: libc.syscall(202, ctypes.byref(ctypes.c_int(0)), 0, 0, pause()), "child": lambda: subprocess.run(["timeout", "3", "sleep", "99"]),
+        "sleep": lambda: time.sleep(3),
+        "lock": lambda: threading.Event().wait(3),
+        "nanosleep": lambda: libc.nanosleep(pause(), None),
+        "poll": lambda: libc.poll(None, 0, 3000),
+        "select": lambda: libc.select(0, None, None, None, pause()),
+        "epoll": lambda: select.epoll().poll(3),
+        "futex": lambda: libc.syscall(202, ctypes.byref(ctypes.c_int(0)), 0, 0, pause()),
+        "child": lambda: subprocess.run(["timeout", "3", "sleep", "99"]),
         "alarm": lambda: signal.sigwait({signal.SIGALRM}),
     }
 
@@ -116,9 +150,21 @@ def files():
     fcntl.lockf(nameless, fcntl.LOCK_EX, 5, 10)
     twin, library = os.dup(out.fileno()), open(shown + "/library", "rb", 0)
     library.read(3)
-    names = ["a", "a/empty", "a/link", "a/out", "other", "/tmp/note", "sent", library.name, os.environ["HOME"] + "/sparse"]
+    names = [
+        "a",
+        "a/empty",
+        "a/link",
+        "a/out",
+        "other",
+        "/tmp/note",
+        "sent",
+        library.name,
+        os.environ["HOME"] + "/sparse",
+    ]
     look = lambda s: (s.st_mode, s.st_dev, s.st_ino, s.st_nlink, s.st_mtime_ns, s.st_ctime_ns)
-    looks = lambda: [look(os.lstat(name)) for name in names] + [look(os.fstat(twin)), {e.name: e.inode() for e in os.scandir("a")}]
+    looks = lambda: (
+        [look(os.lstat(name)) for name in names] + [look(os.fstat(twin)), {e.name: e.inode() for e in os.scandir("a")}]
+    )
     unnamed = os.open(".", os.O_TMPFILE | os.O_WRONLY, 0o640)
     before = looks()
     listed = os.open("a", os.O_RDONLY)
@@ -127,13 +173,21 @@ def files():
     yield
     assert libc.syscall(217, listed, ctypes.create_string_buffer(4096), 4096) == 0
     assert looks() == before, (looks(), before)
-    assert libc.linkat(-100, b"/proc/self/fd/%d" % unnamed, -100, b"named", 0x400) == 0 and os.stat("named").st_mode & 0o777 == 0o640
+    assert (
+        libc.linkat(-100, b"/proc/self/fd/%d" % unnamed, -100, b"named", 0x400) == 0
+        and os.stat("named").st_mode & 0o777 == 0o640
+    )
     os.write(twin, b"after\n")
     print("again", file=out, flush=True)
-    assert open("other").read() == "before\nafter\nagain\n" and not os.path.exists("gone") and library.read() == b"sion 1"
+    assert (
+        open("other").read() == "before\nafter\nagain\n" and not os.path.exists("gone") and library.read() == b"sion 1"
+    )
     mapped[0:1] = b"x"
     assert os.pread(nameless.fileno(), 1 << 20, 0) == b"x" + data[1:]
-    assert subprocess.run(["flock", "-n", "a/out", "true"]).returncode == 1 and "POSIX" in open(f"/proc/self/fdinfo/{nameless.fileno()}").read()
+    assert (
+        subprocess.run(["flock", "-n", "a/out", "true"]).returncode == 1
+        and "POSIX" in open(f"/proc/self/fdinfo/{nameless.fileno()}").read()
+    )
 
 
 def family():
@@ -145,8 +199,10 @@ def family():
     shared, (r, w), (near, far), event = mmap.mmap(-1, 8192), os.pipe(), socket.socketpair(), os.eventfd(0)
     data = os.urandom(1 << 20)
     zombie, killed = fork(lambda: 7), fork(lambda: os.kill(os.getpid(), signal.SIGTERM))
-    writer = fork(lambda: os.setsid() or os.write(w, data) != len(data))  # which waits for room, and must not come back short
-    waiter = fork(lambda: os.setpgid(0, 0) or far.recv(1) and shared.write(b"seen") and 0)
+    writer = fork(
+        lambda: os.setsid() or os.write(w, data) != len(data)
+    )  # which waits for room, and must not come back short
+    waiter = fork(lambda: os.setpgid(0, 0) or (far.recv(1) and shared.write(b"seen") and 0))
     os.waitpid(fork(lambda: fork(lambda: os.eventfd_read(event) and far.send(b"orphan")) and 0), 0)
     far.send(b"unread ")
     poller, handle = select.epoll(), os.pidfd_open(waiter)
@@ -157,7 +213,14 @@ def family():
     os.kill(os.getpid(), signal.SIGUSR1)
     os.umask(0o27)
     resource.setrlimit(resource.RLIMIT_NOFILE, (99, 199))
-    own = lambda: (os.getpid(), os.getpgrp(), os.umask(0o27), resource.getrlimit(resource.RLIMIT_NOFILE), signal.sigpending(), sorted(os.listdir("/proc/self/fd")))
+    own = lambda: (
+        os.getpid(),
+        os.getpgrp(),
+        os.umask(0o27),
+        resource.getrlimit(resource.RLIMIT_NOFILE),
+        signal.sigpending(),
+        sorted(os.listdir("/proc/self/fd")),
+    )
     select.select([r], [], [])
     before = own()
     yield
@@ -167,7 +230,12 @@ def family():
     os.eventfd_write(event, 1)
     assert near.recv(13, socket.MSG_WAITALL) == b"unread orphan" and open(r, "rb").read(len(data)) == data
     assert os.waitid(os.P_PIDFD, handle, os.WEXITED | os.WNOWAIT).si_pid == waiter
-    assert [os.waitpid(pid, 0)[1] for pid in (zombie, killed, writer, waiter)] == [7 << 8, signal.SIGTERM, 0, 0] and shared[:4] == b"seen"
+    assert [os.waitpid(pid, 0)[1] for pid in (zombie, killed, writer, waiter)] == [
+        7 << 8,
+        signal.SIGTERM,
+        0,
+        0,
+    ] and shared[:4] == b"seen"
 
 
 def forks():
@@ -192,12 +260,17 @@ def forks():
 
 def pools():
     import multiprocessing
+
     all = [multiprocessing.get_context(method).Pool(2) for method in ("spawn", "forkserver", "fork")]
     manager = multiprocessing.Manager()
     kept = manager.list([1])
     results = [pool.map_async(abs, range(-3000, 0), 1) for pool in all]
     yield
-    assert [sum(r.get()) for r in results] == [4501500] * 3 and [pool.apply(abs, [-1]) for pool in all] == [1] * 3 and list(kept) == [1]
+    assert (
+        [sum(r.get()) for r in results] == [4501500] * 3
+        and [pool.apply(abs, [-1]) for pool in all] == [1] * 3
+        and list(kept) == [1]
+    )
 
 
 def handler():
@@ -211,7 +284,9 @@ def handler():
 
 
 def over_http():
-    import http.client, urllib.parse
+    import http.client
+    import urllib.parse
+
     url = urllib.parse.urlparse(sys.argv[3])
     kept = http.client.HTTPConnection(url.netloc)
     get = lambda c, part: c.request("GET", url.path, headers={"Range": "bytes=" + part}) or c.getresponse().read()
@@ -222,6 +297,7 @@ def over_http():
 
 def over_root():
     import urllib.parse
+
     url = urllib.parse.urlparse(sys.argv[3])
     s = socket.create_connection((url.hostname, url.port))
 
@@ -282,7 +358,12 @@ def crashes():
 
 
 def cores():
-    ask = lambda: (os.sched_getaffinity(0), os.uname(), open("/proc/sys/kernel/hostname").read(), subprocess.check_output("nproc", env={}))
+    ask = lambda: (
+        os.sched_getaffinity(0),
+        os.uname(),
+        open("/proc/sys/kernel/hostname").read(),
+        subprocess.check_output("nproc", env={}),
+    )
     before = ask()
     yield
     assert ask() == before
@@ -314,6 +395,7 @@ def holds(make):
     def program():
         kept = make()
         yield
+
     return program
 
 
@@ -333,7 +415,10 @@ def once():
 network, watcher, spent = holds(socket.socket), holds(libc.inotify_init), holds(once)
 overrun, threadtimer = holds(lambda: timer(1, 1_000_000)), holds(lambda: timer(3, 0))
 segment, reaper = holds(lambda: libc.shmget(0, 4096, 0o600)), holds(lambda: libc.prctl(36, 1, 0, 0, 0))
-limited, adjusted = holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))), holds(lambda: libc.adjtimex(ctypes.create_string_buffer(512)))
+limited, adjusted = (
+    holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))),
+    holds(lambda: libc.adjtimex(ctypes.create_string_buffer(512))),
+)
 terminal = holds(os.openpty)
 
 
