@@ -81,7 +81,7 @@ def clocks():
         lambda: resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime,
         lambda: time.clock_gettime(time.pthread_getcpuclockid(threading.get_ident())),
     ]
-    fixed = lambda: (stat_field(22), [l for l in open("/proc/stat") if l.startswith("btime")])
+    fixed = lambda: (stat_field(22), [row for row in open("/proc/stat") if row.startswith("btime")])
     before, used, constants = {name: read() for name, read in readers.items()}, [read() for read in cpu], fixed()
     yield
     for was, read in zip(used, cpu):
