@@ -108,7 +108,11 @@ func TestASlowCacheComesBackWhenItIsTheLast(t *testing.T) {
 }
 
 func TestACacheThatFetchesSlowlyStepsAside(t *testing.T) {
-	r := newRegion(t, shortLease, 1, 1, 1<<30)
+	newRegion(t, shortLease, 1, 1, 1<<30).asideForItsWayIn()
+}
+
+// asideForItsWayIn returns a new cache that has stepped aside, and whose way in still crawls.
+func (r *region) asideForItsWayIn() *testCache {
 	c := r.startBehind("slow", func(string) bool { return true })
 	r.settle()
 	c.wayIn.Store(true)
@@ -119,6 +123,7 @@ func TestACacheThatFetchesSlowlyStepsAside(t *testing.T) {
 		r.read(r.ownedBy(r.caches["c0"], block))
 	}
 	r.awaitProblem(c, "fetches far more slowly")
+	return c
 }
 
 func TestNobodyIsSlowWhereAllAre(t *testing.T) {
@@ -186,4 +191,13 @@ func TestACacheThatLosesItsLargePacketsIsTakenOver(t *testing.T) {
 	probes.peers["c0"] = p
 	go probes.watch(t.Context(), "c0", p)
 	waittest.Until(t, "it is taken over", func() bool { return len(probes.matching(present)) == 0 })
+}
+
+// Bug 5105. What its peers got when it stepped aside is no measure once the link is full.
+func TestACacheComesBackThoughEveryWayInHasBecomeSlow(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 1, 1<<30)
+	c := r.asideForItsWayIn()
+	r.origins[0].crawls.Store(true)
+	c.wayIn.Store(false)
+	r.awaitProblem(c, "")
 }

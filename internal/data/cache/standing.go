@@ -19,6 +19,10 @@ import (
 // It steps aside for its way in once wayStrikes samples in a row have lagged its peers', for which it waits up to wayLooks.
 const wayStrikes, wayLooks = 2, 4 * outlier.Looks
 
+// While it stands aside, it holds its samples to what its peers got then. The link may have filled since, so
+// every so many it compares with fresh ones of theirs.
+const retestEvery = 8
+
 // standing is how a cache compares with its peers.
 type standing struct {
 	fetches *liveness.Judge // from origins, by member
@@ -89,11 +93,14 @@ func (c *Cache) accused(sending float64) bool {
 // been of slow files, or from a slow origin, or over a link that has just become full.
 func (c *Cache) watchWayIn(ctx context.Context) error {
 	s, name := &c.standing, c.node.Name
-	for c.awaitLook(ctx) {
+	for rested := 0; c.awaitLook(ctx); {
 		asked := slices.ContainsFunc(c.answers.fresh(), func(n note) bool { return n.AsksWayIn > 0 })
 		switch size, verdict := s.asked.Swap(0), s.fetches.Verdict(name); {
 		case s.wayLags.Load() && verdict == outlier.Slow:
-			if bar := s.fetches.Bar(name); s.allowance.forLink() {
+			if rested++; rested%retestEvery == 0 && s.allowance.forLink() && !c.testWayIn(ctx) {
+				s.wayLags.Store(false)
+				s.fetches.Acquit(name)
+			} else if bar := s.fetches.Bar(name); s.allowance.forLink() {
 				own, _ := c.wayInLags(ctx, sampleSize(bar), bar)
 				s.fetches.Note(name, 0, own)
 			}
