@@ -63,7 +63,7 @@ type Weights struct {
 func DefaultWeights() Weights {
 	return Weights{
 		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2,
-		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 40, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
+		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 10, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Risk: 0.005, Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3, Claim: 1.5,
 		Turn: 24, Bytes: 0.6, Past: 0.02, Ending: 1, Haste: 0.5, Starve: 0.4,

@@ -17,14 +17,13 @@ const (
 	maxDuePerUser = 12
 )
 
-// considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, would end the night, or has waited too long.
+// considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, or has waited too long.
 // If it is due already, it moves to a region that lacks less and would have them in half the time. The first choice may
 // have been made before that region's pilots or caches were heard from, or while its link was busy.
 func (p *Stager) considerDue(j *state.Job) {
 	u := j.Task.Owner
-	late := !j.Divisible() && float64(j.Length) > p.Weights.Straggler*p.Remaining() && p.Now-j.Entered > p.Length && p.Ratio(j) == 1
 	hurried := j.Hurried() && p.Ratio(j) == 1 // one that reads little of its files will stream
-	if j.Home != nil || j.Nearest == nil || j.Due == nil && !hurried && (u.Due >= maxDuePerUser || !late && p.Now-j.Entered < p.Overdue()) {
+	if j.Home != nil || j.Nearest == nil || j.Due == nil && !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
 		return
 	}
 	var best *state.Region

@@ -33,11 +33,11 @@ func (s *Grid) Beyond(j *Job, had, chance float64) float64 {
 
 // expected is the work that it is expected to have left.
 func (s *Grid) expected(j *Job, had float64) float64 {
-	if left := s.Whole(j)*float64(j.Share) - had; had == 0 || left > had {
+	left := s.Whole(j)*float64(j.Share) - had
+	if had == 0 || left > had {
 		return left
-	} else { //nolint:revive // left is needed
-		return max(left, s.Beyond(j, had, 0.5))
 	}
+	return max(left, s.Beyond(j, had, 0.5))
 }
 
 // Expected is the time that a waiting job is expected to take. One that cannot save is as long as its interrupted attempts were, at least.

@@ -99,9 +99,9 @@ func (s *Grid) testify(v *Run, e forecast.Evidence) {
 func (s *Grid) Slow(p *Pilot) bool { return s.Speed(p) < s.Weights.Slow }
 
 // Fast is the speed that j can expect in place of p's if it is choosy: that of one busy core in four of p's region.
-// An image resumes only on machines of one class, which are taken to be like those of p's site.
+// An image resumes only on machines of one class. If there are several, those are taken to be like those of p's site.
 func (s *Grid) Fast(j *Job, p *Pilot) float64 {
-	if j.Image != "" {
+	if j.Image != "" && len(p.Shape.Region.classes) > 1 {
 		return p.Pace.usual
 	}
 	return 1 + p.Shape.Region.fast
