@@ -47,4 +47,7 @@ func TestFluidFairShare(t *testing.T) {
 	if got.Small.OverIdeal.P50 < 1.49 || got.Small.OverIdeal.P50 > 1.51 || got.Medium.Tasks != 1 || got.Large.Tasks != 2 {
 		t.Errorf("%+v", got)
 	}
+	if b := got.Bursts; b.Tasks != 1 || b.TookS.P50 != 40 || math.Abs(b.IdealS.P50-30) > 0.01 {
+		t.Errorf("u's two tasks are summed up as %+v", b)
+	}
 }

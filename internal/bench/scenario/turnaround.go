@@ -11,12 +11,17 @@ import (
 // largeShare is the part of the night's work from which a task is large.
 const largeShare = 0.003
 
+// burstGap is the part of the bound within which a user's next task belongs to the same burst. In the real night that is ten minutes.
+const burstGap = 0.02
+
 // Turnarounds compare the time from each task's submission to its last commit with what
 // it would be under fluid fair share. Small tasks are those so tagged, and medium ones hold under 0.3% of the work.
 type Turnarounds struct {
 	Small  Turnaround `json:"small"`
 	Medium Turnaround `json:"medium"`
 	Large  Turnaround `json:"large"`
+	// Bursts are a user's runs of two or more tasks, from the first's submission to the last end.
+	Bursts Turnaround `json:"bursts"`
 	// Tasks has every task that has a job that must commit.
 	Tasks []TaskTurnaround `json:"tasks,omitempty"`
 }
@@ -66,6 +71,7 @@ func (s *Scenario) Turnarounds(a *Archive, endedS []float64) (all Turnarounds) {
 			work -= f.work
 		}
 	}
+	var spans []span
 	for i, t := range tasks {
 		f, size := fluids[i], "large"
 		switch {
@@ -77,8 +83,31 @@ func (s *Scenario) Turnarounds(a *Archive, endedS []float64) (all Turnarounds) {
 			size = "medium"
 		}
 		all.Tasks = append(all.Tasks, TaskTurnaround{t.User, t.Name, size, max(0, endedS[i]-t.SubmitS), f.endS - t.SubmitS})
+		spans = append(spans, span{t.User, t.SubmitS, endedS[i], f.endS})
 	}
 	all.Small, all.Medium, all.Large = all.summarise("small"), all.summarise("medium"), all.summarise("large")
+	all.Bursts = Turnarounds{Tasks: bursts(spans, burstGap*s.Bounds.FinishS)}.summarise("")
+	return all
+}
+
+// A span is when a task was submitted, when it ended, and when it would have.
+type span struct {
+	user                  Label
+	submitS, endS, idealS float64
+}
+
+// bursts joins each user's tasks that were submitted within a gap of the one before, and leaves out those that stay alone.
+func bursts(spans []span, gapS float64) (all []TaskTurnaround) {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.user, b.user), cmp.Compare(a.submitS, b.submitS)) })
+	for len(spans) > 0 {
+		b, n := spans[0], 1
+		for ; n < len(spans) && spans[n].user == b.user && spans[n].submitS <= spans[n-1].submitS+gapS; n++ {
+			b.endS, b.idealS = max(b.endS, spans[n].endS), max(b.idealS, spans[n].idealS)
+		}
+		if spans = spans[n:]; n > 1 {
+			all = append(all, TaskTurnaround{User: b.user, TookS: b.endS - b.submitS, IdealS: b.idealS - b.submitS})
+		}
+	}
 	return all
 }
 

@@ -22,6 +22,7 @@ func columns() []column {
 		{"small/fair", 2, func(r Run) float64 { return r.Turnaround.Small.OverIdeal.P50 }},
 		{"medium/fair", 2, func(r Run) float64 { return r.Turnaround.Medium.OverIdeal.P50 }},
 		{"large/fair", 2, func(r Run) float64 { return r.Turnaround.Large.OverIdeal.P50 }},
+		{"burst/fair", 2, func(r Run) float64 { return r.Turnaround.Bursts.OverIdeal.P50 }},
 		{"worst user", 0, func(r Run) float64 { return r.WorstUser }},
 		{"inbound %", 1, func(r Run) float64 { return 100 * r.InboundShare }},
 	}
