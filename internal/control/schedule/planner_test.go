@@ -337,7 +337,7 @@ func TestTheForecastLearnsWhatPredictsRunTimes(t *testing.T) {
 	g.match()
 	task := g.submit(Task{User: "u"}, spec(6))
 	g.match()
-	if got := float64(g.tasks[task].Waiting[0].Length); math.Abs(got/700-1) > 0.25 {
+	if got := float64(g.tasks[task].Waiting[0].Length); math.Abs(got/700-1) > 0.15 {
 		t.Errorf("expects %.0f s of seven files", got)
 	}
 }

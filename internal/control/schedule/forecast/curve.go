@@ -71,7 +71,9 @@ func (c *curve) outlasted(bin, chance float64) float64 {
 func (m *Model) fit(t *Task, variance float64) (shown lesson) {
 	const medians, margin = 2 * reach, 24
 	low, high := int32(t.centre)-margin, int32(t.centre)+margin
+	settled := t.samples > 0 // none runs, so it goes by what was measured alone, and passes no wrong prior on
 	for _, c := range t.tallies {
+		settled = settled && c.n[AtLeast] == 0
 		if high = max(high, c.bin+margin/2); c.n[Heading]+c.n[Finished] > 0 {
 			low = min(low, c.bin-margin/4)
 		}
@@ -83,6 +85,9 @@ func (m *Model) fit(t *Task, variance float64) (shown lesson) {
 	for median := low; median <= high; median++ {
 		off := float64(median) - t.centre
 		plain := -3 * math.Log1p(off*off/variance/3) // Student's, since an estimate may be off by any factor
+		if settled {
+			plain = 0
+		}
 		for k := range shapes {
 			sh, sum := &shapes[k], plain+usual[k]
 			for _, c := range t.tallies {
