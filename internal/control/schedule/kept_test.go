@@ -70,3 +70,36 @@ func TestAnotherTaskLosesItsTurnToKeptInputsOnlyWhileTheCachesAreFull(t *testing
 		})
 	}
 }
+
+// BenchmarkRereading binds jobs to one large pilot, where forty tasks read the same files and the caches are full.
+func BenchmarkRereading(b *testing.B) {
+	for name, keeps := range map[string]int64{"keeps nothing": 0, "keeps": 1e4 * gib} {
+		b.Run(name, func(b *testing.B) {
+			const width, files = 8, 4000
+			g := newRig(b, Config{})
+			var jobs []Job
+			for first := uint64(1); first < files; first += width {
+				var ids []uint64
+				for id := range uint64(width) {
+					ids = append(ids, first+id)
+				}
+				jobs = append(jobs, reading(ids...))
+				g.hold("a", ids...)
+			}
+			g.SetTraffic("a", Traffic{Capacity: 1e6 * gib})
+			g.SetServing("a", 1)
+			g.join(Machine{Resources: Resources{Cores: 64}, Region: "a", Keeps: keeps})
+			for b.Loop() {
+				for len(g.waiting) < 40*len(jobs) {
+					b.StopTimer()
+					g.RecallRuns(g.submit(Task{User: "u"}, jobs...), 1, 1000)
+					g.match()
+					b.StartTimer()
+				}
+				g.End(g.running[0].ID, nil)
+				g.running = g.running[1:]
+				g.match()
+			}
+		})
+	}
+}
