@@ -60,6 +60,38 @@ The first row flatters the gain, since real pilots already shared the copies tha
 | Several pilots that lend the same disk | Kept inputs go once the fifth that a pilot leaves free is being used | Lent disk used to stand mostly empty, which hid that mistake. |
 
 Keeping blocks costs a pilot 0.5 s of CPU for each GB, and reading them back 0.35 s (`BenchmarkKeptBlocks`, in runs of 64 KiB, through the page cache, one run).
+Finding the job adds 18 µs to a binding, on a pilot of 64 cores whose files forty tasks read (`BenchmarkRereading`).
+
+## On fresh seeds
+
+Seeds start at 7001. "Without" has this, [learned rates](read-rates.md) and [deeper links](second-copies.md) taken out of the same code, which was from before tasks had turns. It still shares the copies that are in use.
+
+| Without, and then with | Seeds | Finish (error of the difference) | 90% done | 99% | Stalled, % | Served over read | Medium tasks |
+|---|---|---|---|---|---|---|---|
+| `real-night`, 8,000 slots | 5 | 1.46, 1.40 (0.07) | 1.11, 1.03 | 1.18, 1.12 | 19, 11 | 1.27, 1.04 | 3.1, 2.7 |
+| `heavy-night`, 8,000 slots | 5 | 1.22, 1.17 (0.02) | 1.06, 0.98 | 1.11, 1.04 | 17, 9 | 1.28, 1.01 | 3.1, 2.7 |
+| Its third night, 1,000 slots | 10 | 1.50, 1.45 (0.03) | 1.30, 1.21 | 1.37, 1.29 | 21, 14 | 21% less | 3.6, 3.2 |
+| `real-night`, 1,000 slots | 16 | 1.41, 1.40 (0.02) | 1.17, 1.07 | 1.29, 1.23 | 23, 14 | 1.24, 0.97 | 3.9, 3.4 |
+| . . . without only kept inputs | 16 | 1.42 | 1.16 | 1.29 | 23 | 1.24 | 3.9 |
+| . . . without only learned rates | 16 | 1.43 | 1.12 | 1.24 | 19 | 1.08 | 3.6 |
+| `columns` | 10 | 1.09, 1.07 (0.01) | 0.98, 0.98 | 1.05, 1.05 | 0 | 1.21, 1.00 | 1.4, 1.4 |
+| `skims` | 10 | 1.28, 1.23 (0.02) | 1.00, 1.00 | 1.10, 1.07 | 0 | 1.14, 0.99 | 1.4, 1.4 |
+
+The bulk ends 0.08 to 0.10 sooner wherever caches have a limit. **The finish gains far less**, since links and the last jobs then end the night, and no aim for it is met.
+
+## On real processes
+
+`heavy-night` 41 at 100 slots, of length 1.5 and a quarter of the data, was replayed twice with these changes and twice with the build from before them, which also lacks other work. The machine was saturated for 15 to 47% of each run, so the bytes are the best evidence.
+
+| | Before | After | The model: before, after |
+|---|---|---|---|
+| Served, GB, of 6.1 read (one run each) | 8.8 | **7.4** | 8.1, 7.0 |
+| Stalled, % | 33, 34 | 27, 29 | 38, 31 |
+| 90% done, s | 451, 440 | 410, 430 | 468, 446 |
+| The median medium task, s | 115, 141 | 78, 77 | 125, 94 |
+| Finish | 1.64, 1.65 | 1.60, 1.72 | 1.66, 1.69 |
+
+Neither run with kept inputs broke a promise. The deeper links were not replayed.
 
 ## What is left
 

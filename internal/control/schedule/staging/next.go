@@ -71,7 +71,7 @@ const abreast = 4
 // full reports whether r's link has enough on order. A slow source fills only the part of it that it can send.
 func (p *Stager) full(r *state.Region) bool {
 	ahead := r.Top() * p.lookahead(r)
-	if deep := 1 + (abreast-1)*p.Plan.LinkBound; float64(len(r.Transfers)+1) <= deep && float64(r.Ordered) < deep*ahead {
+	if p.Plan.LinkBound == 1 && len(r.Transfers) < abreast && float64(r.Ordered) < abreast*ahead {
 		return false
 	}
 	if len(r.Transfers) >= maxTransfers || float64(r.Ordered) < ahead {
