@@ -44,4 +44,4 @@ All ran in the model on 0.8.0's planner, at 1,000 slots, on seeds 68001 to 68012
 
 A forecast of one number for a task cannot mend this, however good. A job's own length can be known in two ways, and neither was tried.
 One is from its files, since a file that was costly for one task is costly for the next, and the generator keeps that order. The other is to treat a task as being as long as its longest job is likely to be, which the first jobs to finish can show.
-Jobs without steps are worth about twice as much attention as those with them.
+Jobs without steps are worth about twice as much attention as those with them. [The second way was then built](long-jobs-first.md).
