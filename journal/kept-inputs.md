@@ -61,6 +61,8 @@ The first row flatters the gain, since real pilots already shared the copies tha
 
 Keeping blocks costs a pilot 0.5 s of CPU for each GB, and reading them back 0.35 s (`BenchmarkKeptBlocks`, in runs of 64 KiB, through the page cache, one run).
 Finding the job adds 18 µs to a binding, on a pilot of 64 cores whose files forty tasks read (`BenchmarkRereading`).
+At 500,000 slots, where pilots are large, that was a fifth of a simulated night's CPU. A slot now compares 32 jobs at most, each once, and passes over remembered jobs whose files' ids lie elsewhere.
+The benchmark's 11 to 13 µs over a pilot that keeps nothing became 3 or 4, in two noisy runs each, and six nights of 1,000 slots did not change. **Neither the saving nor the cap's cost was measured at full size.**
 
 ## On fresh seeds
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"math"
 	"slices"
 )
 
@@ -10,10 +11,11 @@ import (
 
 // A kept is the inputs of a job that a pilot has been given while others waited to read the same.
 type kept struct {
-	inputs  []Input
-	columns *Selection
-	copied  bool  // they are whole copies, which serve only jobs that get such
-	after   int64 // so many bytes were sent to the pilot before them
+	inputs    []Input
+	low, high uint64 // their files' ids lie between these
+	columns   *Selection
+	copied    bool  // they are whole copies, which serve only jobs that get such
+	after     int64 // so many bytes were sent to the pilot before them
 }
 
 // compared is how many of a pilot's jobs, a job's inputs and a file's readers are looked at.
@@ -24,7 +26,8 @@ func (s *Grid) Remember(p *Pilot, j *Job) {
 	if p.Machine.Keeps == 0 || j.Wants == 0 {
 		return
 	}
-	k, spared := kept{slices.Clone(j.compared()), j.Columns, !s.streamsOn(j, p), p.sent}, s.Spared(p, j)
+	low, high := idRange(j.compared())
+	k, spared := kept{slices.Clone(j.compared()), low, high, j.Columns, !s.streamsOn(j, p), p.sent}, s.Spared(p, j)
 	j.Shared = slices.ContainsFunc(k.inputs, func(in Input) bool { return len(in.File.Readers) > 1 })
 	if k.copied {
 		p.sent += int64((1 - spared) * float64(j.Bytes))
@@ -42,22 +45,38 @@ func (s *Grid) Remember(p *Pilot, j *Job) {
 
 func (j *Job) compared() []Input { return j.Inputs[:min(len(j.Inputs), compared)] }
 
+func idRange(inputs []Input) (low, high uint64) {
+	low = math.MaxUint64
+	for _, in := range inputs {
+		low, high = min(low, in.File.ID), max(high, in.File.ID)
+	}
+	return low, high
+}
+
 func (s *Grid) streamsOn(j *Job, p *Pilot) bool {
 	return j.Task.Streams && (j.Task.StreamsOn == "" || slices.Contains(p.Machine.Tags, j.Task.StreamsOn))
 }
 
 // Spared is the part of what j reads that p is thought to have.
 func (s *Grid) Spared(p *Pilot, j *Job) float64 {
-	var had, all float64
-	copied := !s.streamsOn(j, p)
-	for _, in := range j.compared() {
-		var most float64
-		for i := range p.kept {
-			if k := &p.kept[i]; k.copied == copied && slices.ContainsFunc(k.inputs, func(o Input) bool { return o.File == in.File }) {
-				most = max(most, k.covers(j.Columns))
+	var most [compared]float64
+	inputs, copied := j.compared(), !s.streamsOn(j, p)
+	low, high := idRange(inputs)
+	for i := range p.kept {
+		k := &p.kept[i]
+		if k.copied != copied || k.high < low || high < k.low {
+			continue
+		}
+		covers := k.covers(j.Columns)
+		for at, in := range inputs {
+			if covers > most[at] && slices.ContainsFunc(k.inputs, func(o Input) bool { return o.File == in.File }) {
+				most[at] = covers
 			}
 		}
-		had, all = had+most*float64(in.File.Size), all+float64(in.File.Size)
+	}
+	var had, all float64
+	for at, in := range inputs {
+		had, all = had+most[at]*float64(in.File.Size), all+float64(in.File.Size)
 	}
 	return had / max(all, 1)
 }
@@ -73,10 +92,10 @@ func (k *kept) covers(s *Selection) float64 {
 	return max(1-s.names.beyond(k.columns.names), 0)
 }
 
-// Rereaders yields waiting jobs that read some of what p is thought to have. One may come several times.
+// Rereaders yields waiting jobs that read some of what p is thought to have, its newest inputs first. One may come several times.
 func (p *Pilot) Rereaders() iter.Seq[*Job] {
 	return func(yield func(*Job) bool) {
-		for _, k := range p.kept {
+		for _, k := range slices.Backward(p.kept) {
 			for i := 0; i < len(k.inputs); i += max(len(k.inputs)-1, 1) { // the first and the last
 				readers := k.inputs[i].File.Readers
 				for _, rd := range readers[:min(len(readers), compared)] {
