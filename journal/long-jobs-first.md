@@ -40,7 +40,9 @@ These seeds, from 7001, were not tuned on. "Before" is the parent of `9d77f222`.
 | `reclaim-wave` | 8 | 1.24 | 1.31 | **+0.07 ± 0.02** | 1.30, 1.39 |
 | `stampede` with steps | 8 | 1.24 | 1.30 | **+0.06 ± 0.03** | 1.37, 1.50 |
 
-Without those two staging rules, and with [tasks' turns](turns.md), the last two rows are +0.03 ± 0.01 and +0.04 ± 0.02. That rest was not traced.
+Without those two staging rules, and with [tasks' turns](turns.md), the last two rows are +0.03 ± 0.01 and +0.04 ± 0.02.
+A bisection on `stampede --scale 0.25`, seeds 1 to 24, divides that rest. It took 1.335 at first, 1.36 with this work less the two rules, 1.37 just before turns, and 1.41 with them. Each step has an error of about 0.02.
+Switching off the fear of long jobs, their caution about reclaims, or the rules for slow machines each moved it by under 0.01.
 
 That code, at 8,000 slots, took **1.43** on five further real nights (1.27 to 1.62), and **1.24** on five heavy ones (1.15 to 1.45). **The aims of 1.2 and 1.15 are missed,** and so is that of 1.18 for `reclaim-wave`.
 `long-jobs` went from 1.23 to 1.11 (−0.12 ± 0.04), on seeds 1 to 4 and with the two staging rules.
