@@ -18,7 +18,7 @@ func newLogsCommand() *cobra.Command {
 		Short: "Print what the program wrote to stdout and stderr",
 		Long: `Print a job's stdout and then its stderr: of the attempt that committed, or else of the last one that is running or kept any.
 Of a job that runs in pieces, print what each running piece has written; --follow prints the first piece as it runs, and the rest in order when the job commits.
-Of a cancelled job, print what was running then. The logs of its finished pieces, and of its saves if it was waiting, are not kept.
+Of a cancelled job, print what its running attempts, finished pieces and saves had written, in step order.
 For a task, print those that its jobs have stored, each under a heading. The grid keeps 10MB of each stream by default.`,
 	}
 	attempt := cmd.Flags().Uint16("attempt", 0, "print attempt `N`, counted from 1 as in tess show")

@@ -130,7 +130,7 @@ func (svc *Service) savedLogs(ctx context.Context, caches *checkpoint.Client, pi
 	}
 	capability := svc.Node.Keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadsSaves: task, ExpiresMs: svc.front.ReadEndMs()})
 	contents := map[parcel.Hash][]byte{}
-	m, err := caches.Watch(ctx, capability, piece, checkpoint.Wanted{Patterns: logNames()}, func(f parcel.File, r io.Reader) error {
+	m, err := caches.Fullest(ctx, capability, piece, checkpoint.Wanted{Patterns: logNames()}, func(f parcel.File, r io.Reader) error {
 		if f.Size > 2*svc.settings().GetMaxLogBytes() { // the leader's memory does not rest on a cache's word
 			return parcel.ErrCorrupt
 		}

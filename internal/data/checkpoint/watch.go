@@ -2,12 +2,14 @@ package checkpoint
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
@@ -114,14 +116,9 @@ func (s *service) show(w io.Writer, req watchRequest) bool {
 }
 
 // Watch reads a piece's part from the caches, or else a recent save of it, and returns its manifest. It calls keep with each wanted file,
-// which must verify it. It asks each server once, and fails with ErrNone if those that answer have nothing.
+// which must verify it. It asks only the likeliest servers, and fails with ErrNone if those that answer have nothing, which proves no loss.
 func (c *Client) Watch(ctx context.Context, capability string, piece *api.BegunPiece, wanted Wanted, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
-	id, path, regions := piece.GetId(), jobPath(piece.GetId()), piece.GetRegions()
-	req := watchRequest{Wanted: wanted, Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Handout: id.GetHandout(), Oldest: piece.GetOldest(), Attempt: id.GetAttempt()}
-	if part := piece.GetPart(); part != nil {
-		req.Part, path, regions = new(parcel.HashFrom(part.GetHash())), partsPath(id), []string{part.GetRegion()}
-	}
-	body, _ := json.Marshal(req) // cannot fail
+	req, path, regions := watchOf(piece, wanted)
 	var failure error
 	answered := false
 	ask := func(via *liveness.Client, servers []*api.Node) *parcel.Manifest {
@@ -130,8 +127,7 @@ func (c *Client) Watch(ctx context.Context, capability string, piece *api.BegunP
 			if lacking == copies && req.Part == nil || lacking > 0 && via.Avoided(n.GetAddress()) || errors.Is(failure, parcel.ErrLocal) {
 				break
 			}
-			call := liveness.Request{Method: http.MethodPost, Address: n.GetAddress(), Path: watchPath, Token: capability, Body: io.NopCloser(bytes.NewReader(body)), Size: int64(len(body))}
-			m, err := c.readShown(ctx, via, call, req, keep)
+			m, err := c.readShown(ctx, server{via, n.GetAddress()}, capability, req, keep)
 			switch {
 			case err == nil:
 				return m
@@ -159,8 +155,82 @@ func (c *Client) Watch(ctx context.Context, capability string, piece *api.BegunP
 	return nil, failure
 }
 
-func (c *Client) readShown(ctx context.Context, via *liveness.Client, call liveness.Request, wanted watchRequest, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
-	answer, err := via.Call(ctx, call, c.patience())
+// Fullest is Watch for a caller that lets the piece's progress go afterwards. It asks every server that may have a copy, and reads the one whose
+// wanted files are largest. It fails with ErrNone only if too few are silent to hide one.
+func (c *Client) Fullest(ctx context.Context, capability string, piece *api.BegunPiece, wanted Wanted, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
+	type answer struct {
+		server
+		size int64
+		err  error
+	}
+	req, _, regions := watchOf(piece, Wanted{})
+	var groups [][]answer // each save is on two of a group
+	var asking sync.WaitGroup
+	ask := func(via *liveness.Client, servers []*api.Node) {
+		group := make([]answer, len(servers))
+		for i, n := range servers {
+			asking.Go(func() {
+				a := answer{server: server{via, n.GetAddress()}}
+				m, err := c.readShown(ctx, a.server, capability, req, nil)
+				if a.err = err; err == nil {
+					for _, f := range wanted.Of(m) {
+						a.size += f.Size
+					}
+				}
+				group[i] = a
+			})
+		}
+		groups = append(groups, group)
+	}
+	for _, region := range regions {
+		ask(c.caches, c.directory().Servers(api.Role_ROLE_CACHE, region))
+	}
+	asking.Wait() // since a cache lets go of a save only after the stores have it
+	ask(c.stores, placement.AtCentre(c.directory()))
+	asking.Wait()
+
+	var holders []answer
+	failure := ErrNone
+	for _, group := range groups {
+		var silent []error
+		for _, a := range group {
+			if a.err == nil {
+				holders = append(holders, a)
+			} else if liveness.Status(a.err) != http.StatusNotFound {
+				silent = append(silent, a.err)
+			}
+		}
+		if len(silent) > 0 && (req.Part != nil || len(silent) >= min(copies, len(group))) { // a part is known to have been stored
+			failure = errors.Join(silent...)
+		}
+	}
+	slices.SortStableFunc(holders, func(a, b answer) int { return cmp.Compare(b.size, a.size) })
+	req.Wanted = wanted
+	for _, h := range holders {
+		m, err := c.readShown(ctx, h.server, capability, req, keep)
+		if err == nil {
+			return m, nil
+		}
+		failure = err
+	}
+	return nil, failure
+}
+
+// watchOf returns the request for a piece's part or saves, the path by which they are placed, and the regions that may have them.
+func watchOf(piece *api.BegunPiece, wanted Wanted) (req watchRequest, path string, regions []string) {
+	id := piece.GetId()
+	req = watchRequest{Wanted: wanted, Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Handout: id.GetHandout(), Oldest: piece.GetOldest(), Attempt: id.GetAttempt()}
+	if part := piece.GetPart(); part != nil {
+		req.Part = new(parcel.HashFrom(part.GetHash()))
+		return req, partsPath(id), []string{part.GetRegion()}
+	}
+	return req, jobPath(id), piece.GetRegions()
+}
+
+func (c *Client) readShown(ctx context.Context, from server, capability string, wanted watchRequest, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
+	body, _ := json.Marshal(wanted) // cannot fail
+	call := liveness.Request{Method: http.MethodPost, Address: from.address, Path: watchPath, Token: capability, Body: io.NopCloser(bytes.NewReader(body)), Size: int64(len(body))}
+	answer, err := from.via.Call(ctx, call, c.patience())
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func (d dataServer) Read(context.Context, string, int64, int64) (io.ReadCloser, 
 	return io.NopCloser(bytes.NewReader(d.data)), int64(len(d.data)), nil
 }
 
-// A cluster may tell a checksum, and sends 64 to its first server.
+// A cluster may tell a checksum, and sends readers to its first server.
 type cluster struct {
 	archive.Archive
 	servers []archive.Source
