@@ -31,6 +31,13 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [What ends the heavy night](heavy-tail.md)
 - [The heavy night at full size](full-size.md)
 - [Late regions, and what medium tasks wait for](late-regions.md)
+- [Where the time goes](where-the-time-goes.md): the night at full size, and on many machines
+- [One turn for each task](turns.md)
+- [Long jobs first: forecasts, speeds and races](long-jobs-first.md)
+- [Reading once for many jobs](kept-inputs.md)
+- [Learning what caches and sites deliver](read-rates.md)
+- [Second copies, and idle links](second-copies.md)
+- [Planning for programs that their pilots save](auto-save-planning.md)
 
 ## The queue and the matchmakers
 
@@ -107,6 +114,9 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [An output commits only when two sites hold it](two-sites.md)
 - [Three copies, and a scrub of a week](three-copies.md)
 - [Custody ends at a verified delivery](custody.md)
+- [Trees by day](trees-by-day.md)
+- [Plain blocks, encrypted once](plain-blocks.md)
+- [Storing each piece of a save once, and sealing it](saves-once.md)
 
 ## Pilots and jobs
 
@@ -145,6 +155,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [What a job can reach through its pilot's account](account-secrets.md)
 - [Which of a cloud's words are notice](cloud-notices.md)
 - [Pilots that the factory could not see, or took for waiting](batch-states.md)
+- [Checking only what a run has used](checking-what-was-used.md)
+- [Saving unmodified programs](saving-unmodified-programs.md)
 
 ## Commands and clients
 
@@ -199,6 +211,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The real servers run in virtual time](virtual-time.md)
 - [Checking the promises of 0.9](promises-0.9.md)
 - [What the rules of 0.9 cost](cost-of-0.9.md)
+- [Trying to get a wrong answer from saves](testing-saves.md)
 
 ## The code
 
