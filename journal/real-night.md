@@ -97,12 +97,12 @@ The seven broke no promise, and the only violation of 68202 was its count of unf
 The VM's cores also waited for their host for 20% of the first batch and 9% of the second.
 
 Saturation may not be the whole cause. The second batch's gap stayed near 20% whether it was saturated for 10% or 19% of the time, and the replays of 0.8.0 were within 6% at over 50%, though their sleepers woke only 15 ms late.
-The shorter night and the rules of 0.9 that the model lacks are the other suspects. To tell them apart, replay one seed alone at both lengths, with each release.
+The shorter night and the rules of 0.9 that the model lacks are the other suspects. [Replays on machines of their own](where-the-time-goes.md#the-22-was-a-starved-machine-and-no-regression) later found no regression.
 
 ## What the model still leaves out
 
 - It has not run the real night at full size. By arithmetic, two origins with 64 passes of 200 MB/s need 97 hours for its 8.9 PB of cold files, and the limit is 81. A smaller grid hides this, since the turns do not shrink with it.
 - It lacks the rule that goes around a slow origin, copies of checkpoints that leave their region, and a pilot's rereading of its inputs at each save.
-- It keeps two copies of an output, and a job never waits for a late save.
+- A job never waits for a late save.
 - With `--auto-save`, an image resumes on any machine, and the planner counts on it from the job's start. So that gain is a ceiling.
 - Its clock's step is 11 s in `long-jobs`, which may add about 2% to jobs with steps.

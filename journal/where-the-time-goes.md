@@ -135,17 +135,110 @@ Times without a unit are over the limit.
 The model gives this folder 2.76, and 1.10 for nine tenths of the work.
 
 All 77,453 outputs were fetched and recomputed from the seeds, and were right. P1 to P5 held. **The checker's verdict was a failure, for one job under P6.** It had finished its steps behind the cut, and the leader stopped the attempt
-that had started afresh 22 s after the cut, where 10 s are allowed. The job then ended from its furthest save. The region's news was behind the stores' copies on its link; see the next table.
+that had started afresh 22 s after the cut, where 10 s are allowed. The job then ended from its furthest save. The region's news most likely waited behind the stores' copies on its link; see the next table.
 
 | What the machines showed | Size | Now |
 |---|---|---|
 | A relay carried parked outputs twice, and took them for lost | 143 finished jobs ran again | [Fixed](bugs/5100-parked-output-carried-twice.md) |
 | Stores copied outputs many times over, and choked the thin links | 139,000 repairs at the centre. The region that had been cut off committed minutes late, and 217 more of its jobs ran again. | [Fixed](bugs/5101-repair-storm.md) |
 | Caches took over from sound peers whose probes went unanswered for 6 s | 76 times in the first six minutes; 48 MB came again for bound jobs | Left. The network's dropping is the likely cause. |
-| Caches could not learn which jobs had ended, since the question waits behind users' listings and has the patience of a probe | 389 times in the same minutes. They ask again a lease later. | Left |
-| The leader used 2.9 cores, and its one planning thread 36% of a core | At 180 bindings a second | It has room. |
+| Caches could not learn which jobs had ended, since the question waits behind users' listings and has the patience of a probe | 389 times in the same minutes. They ask again a lease later. | Fixed after the second run |
+| The leader used 2.9 cores, and its one planning thread 36% of a core | At about 120 commits a second | It had room. |
 
 The set-up failed twice before this run, with no job submitted: caches were not warm in time, and the leader refused 32 datasets at once for longer than the replay would wait.
+
+## The same night, on `8ace6e1f`
+
+This build has trees by day, kept inputs, the new forecasts and turns, and the fixes of 5100 to 5103. The folder and the rig were the same, on other machines. Replayed jobs cannot have their memory saved, so none did.
+
+77453 jobs on 8008 slots took 981 s, which stands for 16.4 h: **2.00 times the limit** of 490 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.82, the last long job 0.68, work over the GPUs 0.57, cold bytes out of the origins 0.57, bytes out of the caches 0.52, bytes over the sites' links 0.52.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 7 | 1.92 | 1.93 | 1.93 | 0.00 | 1.29 | 1.80 |
+| Computing (pilots) | 1398 | 1.71 | 1.92 | 2.00 | 0.09 | 0.75 | 1.21 |
+| Uploads (pilots) | 1398 | 1.61 | 1.91 | 2.00 | 0.09 | 0.66 | 1.22 |
+| Deliveries (regions) | 7 | 1.95 | 2.00 | 2.00 | 0.00 | 0.67 | 1.22 |
+
+| Slot time | Up to the 90%, at 1.92 | In the tail |
+|---|---|---|
+| Computing | 41.4% | 0.2% |
+| Computing what was then lost | 1.9% | 0.1% |
+| Starting | 1.2% | 0.0% |
+| On disk | 0.7% | 0.0% |
+| Reading from a cache, over the site's link | 11.5% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.5% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 16.3% | 0.0% |
+| Empty: data is elsewhere, and the link has room | 4.2% | 0.0% |
+| Empty: a queued job could run here | 1.8% | 0.0% |
+| Empty: no queued job fits | 0.4% | 0.0% |
+| Empty: no job | 20.0% | 99.7% |
+| Sending outputs, beside the rest | 5.4% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t1138-j17 (steps, 1 cores, r0) | 2.00 | 0.40 | 1.48 | 0.00 | 0.00 | -0.00 | 0.11 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1138-j37 (steps, 1 cores, r0) | 2.00 | 0.40 | 1.48 | 0.00 | 0.00 | -0.00 | 0.11 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1138-j3 (steps, 1 cores, r2) | 1.97 | 0.40 | 1.48 | 0.00 | 0.09 | -0.01 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t1138-j34 (steps, 1 cores, r3) | 1.96 | 0.40 | 1.48 | 0.00 | 0.03 | -0.00 | 0.03 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1138-j16 (steps, 1 cores, r0) | 1.95 | 0.40 | 1.48 | 0.00 | 0.02 | 0.00 | 0.04 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1138-j9 (steps, 1 cores, r3) | 1.95 | 0.40 | 1.49 | 0.00 | 0.04 | 0.00 | 0.02 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1138-j27 (steps, 1 cores, r1) | 1.95 | 0.40 | 1.48 | 0.00 | 0.03 | -0.00 | 0.03 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1138-j24 (steps, 1 cores, r2) | 1.94 | 0.40 | 1.48 | 0.00 | 0.03 | 0.00 | 0.02 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1138-j33 (steps, 1 cores, r2) | 1.94 | 0.40 | 1.48 | 0.00 | 0.05 | -0.01 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j39 (steps, 1 cores, r3) | 1.93 | 0.25 | 1.67 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.01 | stopped | waiting in the queue |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 47156 | 0.030 s | 2.027 s |
+| First block: from a binding until its program computes | 154151 | 0.445 s | 28.816 s |
+| Commit: from a program's end until its output is committed | 77453 | 0.059 s | 259.678 s |
+
+**It passed the checker:** no violation of P1 to P6, and all 77,453 outputs right. Archives read 1.00 times what origins sent. No finished job ran again for its parked output.
+The central stores made 33,000 repairs and dropped 5,700 copies, against 139,000 and 112,000. The checker warned of 190 MB that came again for bound jobs, which is within its allowance.
+
+| | Real, before | Model | Real, after | Model |
+|---|---|---|---|---|
+| Finish | 3.91 | 2.76 | **2.00** | 1.41 |
+| Nine tenths of the work | 1.63 | 1.10 | 1.25 | about 1.0 |
+| Half of the cold data | 2.05 | 1.36 | 1.29 | 0.68 |
+| Reading from caches, over computing | 0.45 | 0.22 | 0.28 | 0.14 |
+
+Each ran once. **The model is 30% early on many machines, so the aim of 5% is missed.**
+
+### What stands in the way
+
+**The links stood half empty while the slots were busy, and then set the finish.** These are MB/s into all regions, from the senders' logs. The links can carry 91.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 to 15 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| From origins | 20 | 43 | 35 | 33 | 14 | 24 | 22 | 46 | 64 | 74 to 79 |
+| From other regions | 6 | 16 | 22 | 11 | 3 | 8 | 8 | 12 | 8 | 0 to 1 |
+
+The first seven minutes left 22 GB of room unused. At the later rate that takes 0.58 of the bound, which is the whole gap to the model. One origin was down from 30 to 210 s, as in the model.
+The cause is not found. There are two suspects, and neither is in the model:
+
+- **A new leader stages little.** Intake fell from about 60 to 15 MB/s in the 15 s after the election at 239 s, in all four large regions, and the first leader's first minute was as slow. It used five of its eight cores, and was not profiled.
+- **A cache that is busy serving fetches slowly.** The links filled only when the slots began to empty. Until then each cache sent a third more than its cap let through, and its requests to origins waited in the same queue.
+
+To tell them apart, replay the folder without the leader's loss, and then without the caches' caps.
+
+| Also seen | Size | Now |
+|---|---|---|
+| Sound caches stepped aside, and some stayed out | 11 times. One region lacked two of its ten for three minutes. | [They come back](bugs/5105-cache-never-came-back.md), in a later build. That they step aside is left. |
+| Caches gave up asking which jobs had ended | 234 times in six minutes | They wait ten times as long, in a later build (5104). |
+| The region that had been cut off committed late | A tenth of its outputs took over 347 s, of which the cut was up to 180. The model's slowest 1% of all is about half of the real one. | Left |
+| A job's start, and a step's | 0.10 and 0.03 s at the median, and 0.05 s more of its own for each step. The model has about 0.08 and 0.03. | Left: it is 2% of slot time. |
+
+The two nights, the rehearsal and the replays below took 706 core-hours.
+
+## The third copy, in the model
+
+The model kept two copies of an output. It now sends the third over the link where a region has two stores. That costs the real night nothing, since its outputs are delivered and [cross once for both](bugs/5101-repair-storm.md).
+In `skims`, on four seeds, commits ended 0.006 later, but deliveries at 2.09 times their bound and not 1.09, since the planner took such a region to keep its outputs. The planner now prices that copy.
 
 ## The 22% was a starved machine, and no regression
 
