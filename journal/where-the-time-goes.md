@@ -203,7 +203,7 @@ The central stores made 33,000 repairs and dropped 5,700 copies, against 139,000
 | | Real, before | Model | Real, after | Model |
 |---|---|---|---|---|
 | Finish | 3.91 | 2.76 | **2.00** | 1.41 |
-| Nine tenths of the work | 1.63 | 1.10 | 1.25 | about 1.0 |
+| Nine tenths of the work | 1.63 | 1.10 | 1.25 | 1.00 |
 | Half of the cold data | 2.05 | 1.36 | 1.29 | 0.68 |
 | Reading from caches, over computing | 0.45 | 0.22 | 0.28 | 0.14 |
 
