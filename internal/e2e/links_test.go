@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -89,8 +90,13 @@ func TestJobsThatReadMuchGoToTheSiteWithTheWiderLink(t *testing.T) {
 	shape := gridtest.Small()
 	shape.Regions = 2
 	g := gridtest.Start(t, shape)
-	g.Write(g.Archive, "d/f", bytes.Repeat([]byte("x"), 1<<20))
+	for i := range 40 { // a file that a pilot has kept would not cross its link
+		g.Write(g.Archive, fmt.Sprint("d/f", i), bytes.Repeat([]byte{byte(i)}, 1<<20))
+	}
 	g.Run("dataset", "add", "d", "d")
+	for i := range 80 {
+		g.Run("cat", "d", fmt.Sprint("d/f", i/2), "--region", fmt.Sprint("r", i%2))
+	}
 	if said, code := editLayout(t, g, "sites: [r0-s0]", "sites: [r0-s0]\n    site_links: {r1-s0: 1MB/s}"); code == 0 || !strings.Contains(said, "not among its sites") {
 		t.Errorf("another region's site exits %d: %s", code, said)
 	}
@@ -98,12 +104,12 @@ func TestJobsThatReadMuchGoToTheSiteWithTheWiderLink(t *testing.T) {
 		t.Fatal(said)
 	}
 	var blockers []string
-	for _, site := range []string{"r0-s0", "r1-s0"} { // which also bring the file to both regions
-		blocker := g.Run("submit", "--site", site, "--cores", "4", "--dataset", "d", "--", "sh", "-c", "wc {inputs}; sleep 3000")
+	for _, site := range []string{"r0-s0", "r1-s0"} {
+		blocker := g.Run("submit", "--site", site, "--cores", "4", "--", "sleep", "3000")
 		g.Eventually("the pilot to be taken", func() bool { return strings.Contains(g.Run("jobs", blocker), "running") })
 		blockers = append(blockers, blocker)
 	}
-	readers := g.Run("submit", "--estimate", "1s", "--dataset", "d", "--each", "a=1,2,3,4,5", "--each", "b=1,2,3,4,5,6,7,8", "--", "sh", "-c", "wc {inputs}; echo {a} {b}; sleep 0.5")
+	readers := g.Run("submit", "--estimate", "1s", "--dataset", "d", "--files-per-job", "1", "--", "sh", "-c", "wc {inputs}; sleep 0.5")
 	thinkers := g.Run("submit", "--estimate", "1s", "--count", "80", "--", "sleep", "0.5")
 	for _, blocker := range blockers {
 		g.Run("cancel", blocker)
