@@ -26,7 +26,8 @@ func (h *homings) Pop() any {
 }
 
 func (s *Scheduler) startHoming(j *state.Job) {
-	j.Homing = j.Resume != nil && j.Class.FitsIn(j.Resume)
+	shuns := func() bool { return len(j.Avoid) > 0 && s.state.Newest(j, j.Resume) < s.state.Newest(j, nil) } // so no slot there would do
+	j.Homing = j.Resume != nil && j.Class.FitsIn(j.Resume) && !shuns()
 	if !j.Homing {
 		return
 	}

@@ -164,6 +164,16 @@ func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
 	})
 }
 
+// Bug 5305.
+func TestAFailedJobDoesNotWaitForARegionWhoseMachinesItAvoids(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		bad := g.join(Machine{Resources: Resources{Cores: 1}, Region: "home"})
+		away := g.join(Machine{Resources: Resources{Cores: 1}, Region: "away"})
+		failed := Job{Saves: true, Resume: "home", Avoid: []Place{g.state.Pilots[bad].Machine.Place}}
+		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), away})
+	})
+}
+
 func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
 		bad := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
