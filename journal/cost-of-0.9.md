@@ -33,3 +33,57 @@ The host disturbed the second pair, and 0.8.0's replay warned that the machine w
 - The two undisturbed nights ended 9% and 2% later, and moved about the same bytes. Two pairs cannot tell that from chance.
 
 This night writes little, so it says little about [the third copy](three-copies.md#what-it-costs), and we did not count the copies that it made. The outputs of `control` are made up, and are never stored.
+
+## A later build, on nights and stampedes
+
+After [checking only what was used](checking-what-was-used.md) and [plain blocks](plain-blocks.md), a replay was to take 0.7 of release 0.5's CPU, which is 0.54 of 0.8.0's. **It takes 1.09 to 1.25 times 0.8.0's.**
+Release 0.8.0 and `c5130757` ran in turn on a quiet 32-core VM with AMD EPYC cores. Each replayed both scenarios side by side, which kept under half of the cores busy on average and never saturated them.
+
+```sh
+go build -o bin/ ./cmd/tess ./cmd/tessbench
+bin/tessbench generate NAME SEED s --divisible 0.7 --scale 0.12 --length 0.5 --data 0.5
+time bin/tessbench replay s --tess bin/tess --out out --work /dev/shm/NAME --limit 170
+```
+
+These are all twelve replays. Each cell has 0.8.0 and then the new build. Both generated the same jobs, files and events, committed the same number of jobs, and broke no promise.
+
+| | `night` 900101 | 900102 | 900103 | `stampede` 900101 | 900102 | 900103 |
+|---|---|---|---|---|---|---|
+| Finish over the bound | 1.51, 1.40 | 1.31, 1.44 | 1.30, 1.31 | 1.72, 1.79 | 1.54, 1.69 | 1.52, 1.84 |
+| Seconds until 90% was done | 75, 77 | 79, 86 | 80, 86 | 93, 110 | 93, 95 | 91, 110 |
+| Stalled share, in % | 4.2, 4.9 | 5.9, 8.3 | 4.0, 4.6 | 5.8, 6.0 | 4.2, 7.0 | 4.7, 6.9 |
+| MB into the regions | 74, 62 | 54, 64 | 66, 63 | 84, 89 | 89, 93 | 70, 88 |
+| CPU seconds of pilots and their jobs | 380, 412 | 362, 428 | 378, 424 | 394, 420 | 378, 456 | 398, 458 |
+| Of matchmakers | 98, 110 | 94, 120 | 94, 112 | 126, 150 | 122, 154 | 122, 154 |
+| Of relays | 19, 29 | 18, 31 | 18, 29 | 23, 37 | 22, 39 | 22, 38 |
+| Of caches | 74, 73 | 55, 67 | 68, 75 | 83, 90 | 62, 78 | 62, 78 |
+| Of stores | 18, 20 | 17, 21 | 17, 20 | 22, 26 | 21, 27 | 20, 26 |
+| Of origins | 9, 11 | 8, 11 | 8, 11 | 9, 12 | 7, 12 | 8, 12 |
+| **New over old, for all of those** | 1.09 | 1.23 | 1.15 | 1.12 | 1.25 | 1.21 |
+| The same, for servers alone | 1.11 | 1.31 | 1.21 | 1.20 | 1.32 | 1.32 |
+| CPU seconds of the harness, which are left out above | 91, 92 | 84, 95 | 88, 93 | 105, 113 | 102, 115 | 99, 115 |
+
+The harness's row is what `time` gave, less the roles. The synthetic job is each build's own `tessbench`, and the report counts it with the pilots, so only the servers' rows are of the product alone.
+The VM's host measured 1.08, 1.19 and 1.15 times the CPU for the three pairs. It disturbed 0.8.0's first run most, where the cores waited for 1.6% of their time, so the first pair probably flatters the new build.
+
+- Five of six replays ended later, and all six stalled more and reached 90% later. A longer night costs the servers more, but the two nights that ended no more than 1% later still took 9 and 15% more CPU.
+- Relays grew by 53 to 76%, and matchmakers by 12 to 28%. The changes were not taken out one at a time.
+- The guess that cheaper checks and bytes would pay for the new rules was wrong for these scenarios. Their files are tiny, and their steps are short.
+
+### What stands in the way
+
+One more `night` 900102 of each build ran alone under `perf record -e cpu-clock -F 199 -g`. It took 636 and 746 CPU seconds, and finished at 1.27 and 1.36.
+The samples came to only about a fifth of the replay's time, perhaps because many threads end within one period, so they are a hint and no account. These are sampled seconds, without the harness and its jobs.
+
+| The innermost of our packages, or else Go's own work | 0.8.0 | `c5130757` |
+|---|---|---|
+| `trace`, mostly waiting for stops and `ptrace` | 9.5 | 14.0 |
+| `sandbox`, mostly entering the root and starting the program | 6.6 | 11.5 |
+| Initializing packages as a process starts | 6.5 | 9.7 |
+| Go's scheduler and its monitor | 14.5 | 16.8 |
+| HTTP | 7.1 | 8.6 |
+| `local` and `sealed`, which read, check and encrypt bytes | 4.6 | 2.2 |
+| All samples | 73 | 99 |
+
+So the work on bytes halved, but it was 6% of the samples. Starting and tracing processes is a third, and it grew by half. We did not count whether the new build starts more processes or pays more for each.
+Initializing takes 8 to 11 ms in both builds (`GODEBUG=inittrace=1 tess version`, on a busy machine), which suggests more starts. Count them first.

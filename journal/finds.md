@@ -96,7 +96,17 @@ A second comparison, with `bf86acd5`, gave 1,448, 1,623 and 1,568 jobs a second 
 In the table the medians are equal. In the worst run every role was slower, and the machine waited longest for its host's cores.
 These jobs send no files and save nothing, so they show neither the new checksums nor the new syncs.
 
-A third comparison, with `dd5a7b29`, and one of a night, with `140e8e7f`, are in [Performance](../docs/reference/performance.md#what-the-fixes-of-08-cost).
+A third comparison, with `dd5a7b29`, and one of a night, with `140e8e7f`, ran in turn with 0.7 on a quiet machine. Each cell has all three runs in order.
+
+| Measure | 0.7 | 0.8 (earlier) |
+|---|---|---|
+| A night's finish over its bound | 1.27, 1.31, 1.22 | 1.25, 1.35, 1.36 |
+| The machine's CPU seconds for that night | 1,020, 970, 967 | 1,027, 1,077, 1,104 |
+| Trivial jobs a second | 1,436, 1,380, 1,751 | 1,561, 1,538, 1,719 |
+| Whole files from a cache, in GB/s | 4.57, 4.55, 5.37 | 2.44, 2.49, 3.20 |
+| Ranges of 64 KiB from a cache, in GB/s | 2.25, 2.64, 2.83 | 1.79, 1.99, 2.08 |
+
+The night was a replay of `night 18201 --divisible 0.7 --scale 0.12 --length 0.75 --data 0.5`, and no run broke a promise. Its CPU was measured by the machine's host.
 The caches' loss there fits the fix of 3412, which encrypts each reply again. The night's extra CPU was not profiled.
 
 ## The rules of 0.9

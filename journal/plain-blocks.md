@@ -34,6 +34,22 @@ for a file that is spread over disks, for a copy on flash, and for part of a wid
 | 1 MiB ranges | 1.22, 1.28 | 0.89, 0.87 |
 | 64 KiB ranges | 1.66, 1.96 | 1.24, 1.14 |
 
+## Beside the peers
+
+Release 0.8.0 and `c5130757` ran in turn on a quiet 32-core VM with AMD EPYC cores, each followed by XRootD 5.9.2 and nginx 1.22.1. [Performance](../docs/reference/performance.md#caches-and-stores) has the rates.
+The command was `tessbench cache serve --servers tess,xcache-checking,nginx --cores 1 --readers 16 --data 1GiB --duration 2s --repeats 1`. This is tess's rate over that of checking XCache in the same run, where the aim is 2.
+
+| | 0.8.0 | `c5130757` |
+|---|---|---|
+| Whole files | 1.99, 2.21, 1.87 | 2.76, 2.12, 2.44 |
+| 64 KiB ranges | 2.47, 2.65, 2.85 | 3.20, 3.28, 2.91 |
+| The same, unaligned | 2.41, 2.38, 2.48 | 3.28, 3.19, 2.71 |
+
+Each server's files were compared with the archive before the timing. Then a byte was changed in every file on its disk: tess and XCache served no wrong file, and nginx served all 16 wrong.
+
+The aim is met here, but much of that is the machine. The median gain over 0.8.0 is 27% for whole files and 13% for 64 KiB ranges.
+The aim was set on a Xeon, where checking XCache served whole files at 1.01 GB/s and 0.8.0 at only 1.3 times that. The trial's 1.77 GB/s would miss it there, and the final code has not run beside the peers on a quiet Xeon.
+
 ## What stands in the way
 
 For whole files, 52% of the profile is the kernel's reading and sending, 31% is AES-GCM and 7% the checksum. All else is under 10%, so this is within 1.1 of the passes that it must make.
