@@ -436,3 +436,43 @@ From night 8 on, the leader's memory stayed between 0.8 and 1.3 GB, and its disk
 |---|---|---|---|
 | Slots filled three cycles after an offer, where warm work waited | 99.9% | 99.4% | over 90% |
 | Pilots' slot time with no job | 4.1% | 4.4% | under 5% |
+
+## The scoreboard of 0.7
+
+`tessbench simulate NAME --seeds ...` runs the real scheduler against a model of pilots, caches and links. Each figure is the time to finish every job, divided by a [lower bound](../docs/reference/benchmarks.md#the-bound) that no scheduler can reach.
+`--divisible 0.7` puts 70% of the work into jobs with steps. The third night (`--days 3 --factories`) lets idle links copy data by day, and lets factories start machines where the data is.
+
+These are the mean and the worst of seeds 18101 to 18116, at 1,000 slots. Only the means in bold meet their aims.
+
+| Scenario | One night | Aim | The third night | Aim | Small tasks' extra wait at p99 | Medium tasks over fair share | Link bytes over bytes read |
+|---|---|---|---|---|---|---|---|
+| `night --divisible 0.7` | 1.185 (1.37) | 1.15 (1.30) | 1.113 (1.22) | 1.08 (1.20) | 10.5 s | 1.37 | 2.25% |
+| `night` | **1.253** (1.51) | 1.27 (1.45) | 1.154 (1.28) | 1.13 (1.28) | 6.2 s | 1.23 | 2.35% |
+| `stampede --divisible 0.7` | 1.221 (1.38) | 1.20 | **1.119** (1.20) | 1.15 | 10.9 s | 1.59 | 2.47% |
+| `reclaim-wave` | 1.252 (1.44) | | | | 6.9 s | 1.23 | 2.47% |
+
+The last three columns are for one night.
+
+At `--full-size`, with 250,000 slots, release 0.5 took 1.13 (1.28) with 70% of the work divisible, and 1.30 (1.40) with none. Those are the median and the worst of seeds 9001 to 9005.
+Medium and large tasks took 1.59 and 1.63 times as long as under ideal fair share, which misses the aims of 1.25 and 1.5.
+
+A night with no divisible work ends on its longest jobs, which cannot start before they are submitted or their data arrives. In the stampede, the new region's link needs the whole night for the cold dataset.
+
+## The heavy scenarios on 0.7
+
+The [heavy scenarios](../docs/reference/benchmarks.md#scenarios) add columns, large outputs, uneven machines and outages, but assume that archives cost nothing to read and that over 80% of tasks save. They also ran in virtual time, `columns` and `skims` on earlier builds of 0.7.
+Each cell has the mean finish over the bound, the worst in brackets, and the mean in hours. Seeds start at 18001 for `heavy-night`, and otherwise at 17001. A cell marked ‡ is older, and has other seeds.
+
+| Options for `tessbench simulate` | `columns` | `skims` | `heavy-night` |
+|---|---|---|---|
+| The aim | 1.15 | 1.15 | 1.30, and 1.20 on the third night |
+| None: 1,000 slots, 16 seeds | 1.09 (1.15), 6.8 h | 1.09 (1.15), 6.8 h | 1.35 (1.44), 10.9 h |
+| The same, with `--days 3 --factories` | 1.07 (1.15), 6.8 h ‡ | 1.12 (1.42), 6.9 h ‡ | 1.52 (1.73), 10.1 h ‡ |
+| `--full-size --scale 8`: 8,000 slots, 3 seeds | 1.08 (1.09), 7.0 h ‡ | 1.10 (1.12), 7.1 h ‡ | 1.23 (1.28), 10.0 h |
+| `--full-size --scale 30 --days 3 --factories`, 3 seeds | Not measured | Not measured | 1.48 (1.68), 10.3 h |
+| `--full-size`: 500,000 slots, 3 seeds | Not measured | Not measured | 1.26 (1.37), 10.2 h |
+| Release 0.6, at 1,000 slots, on 16 seeds from 9001 | 2.25 (2.83), 14.1 h | 4.08 (5.48), 25.6 h | 2.15 (3.14), 17.5 h |
+
+On `heavy-night`, medium tasks take 4.0 times as long as under ideal fair share, on seeds from 18101, and 3.2 times at 8,000 slots. The aim is 1.4, but they [wait mostly for caches and links](late-regions.md#medium-tasks-on-the-heavy-night), which that ideal leaves out.
+At full size, two seeds of three meet the aim. Release 0.6 took 2.98 times the bound there. One such run takes about 55 minutes and 15 GB.
+The third night misses its aim. Its bound is an hour shorter, while [links and caches stay nearly as full](full-size.md#the-third-night).

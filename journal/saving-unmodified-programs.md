@@ -138,4 +138,7 @@ Go, Perl, bash, `xz -T2` and asyncio ran to their ends through 29 to 113 each. A
 
 Writing the tests found one more slip: a step that was left out after its image had been refused kept the image's part of the log.
 
-**Not tried:** a second machine, another kernel, cgroups, and images of over 1 GB on a grid. The class is the processors' number, model and features and the kernel's series, which is likely stricter than it need be.
+**Between machines.** Three jobs moved among four separate VMs with one kind of processor and one kernel, whose pilots were reclaimed every 9 s: a pool of processes, the pipeline, and two threads that also watched the clock for a gap.
+They were resumed 4, 4 and 8 times, each time on another machine, and none was refused. All three outputs equalled those of direct runs.
+
+**Not tried:** another kind of processor, another kernel, cgroups, and images of over 1 GB on a grid. The class is the processors' number, model and features and the kernel's series, which is likely stricter than it need be.

@@ -56,6 +56,79 @@ Times without a unit are over the limit.
 
 **It is the tail.** Nine pilots in ten had finished at 1.17, and then a few dozen jobs of six hours that could not save ran on machines of a third of the usual speed, beside 499,000 empty slots.
 
+## A fifth of the full size, after the changes
+
+This is `simulate real-night --full-size --scale 100 --seeds 900001 --table` on `2e704ef4`, with trees by day, saved memory, kept inputs, the new forecasts and turns.
+**It is not the full size.** Four such runs of builds in between were stopped: at their pace they needed 100 minutes or more, against 60 before. A fifth of the model's thread was the search for jobs that read a pilot's inputs again, which has since been bounded.
+
+987192 jobs on 100000 slots took 39725 s, which stands for 11.0 h: **1.36 times the limit** of 29122 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.85, the last long job 0.70, bytes out of the caches 0.65, bytes over the sites' links 0.65, work over the GPUs 0.61, cold bytes out of the origins 0.35.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 20 | 1.14 | 1.15 | 1.15 | 0.00 | 0.58 | 1.04 |
+| Computing (pilots) | 3252 | 1.04 | 1.14 | 1.36 | 0.22 | 0.60 | 0.94 |
+| Uploads (pilots) | 3252 | 1.00 | 1.14 | 1.36 | 0.23 | 0.51 | 0.88 |
+| Deliveries (regions) | 16 | 1.17 | 1.35 | 1.36 | 0.01 | 0.51 | 0.89 |
+
+| Slot time | Up to the 90%, at 1.14 | In the tail |
+|---|---|---|
+| Computing | 74.9% | 0.1% |
+| Computing what was then lost | 1.4% | 0.0% |
+| Starting | 0.7% | 0.0% |
+| On disk | 0.0% | 0.0% |
+| Reading from a cache, over the site's link | 5.7% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 2.4% | 0.0% |
+| Empty: data is elsewhere, and the link has room | 0.0% | 0.0% |
+| Empty: a queued job could run here | 0.2% | 0.0% |
+| Empty: no queued job fits | 0.0% | 0.0% |
+| Empty: no job | 14.7% | 99.9% |
+| Sending outputs, beside the rest | 1.5% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t922-j205 (saves, 4 cores, r9) | 1.36 | 0.00 | 0.11 | 0.07 | 0.75 | 0.04 | 0.39 | 0.00 | 0.69 | lost, stopped | a fault |
+| t922-j206 (saves, 4 cores, r9) | 1.35 | 0.00 | 0.10 | 0.06 | 0.75 | 0.03 | 0.41 | 0.00 | 0.69 | lost, stopped, reclaimed | a fault |
+| t1507-j257 (saves, 1 cores, r14) | 1.35 | 0.00 | 0.19 | 0.04 | 0.81 | 0.03 | 0.28 | 0.00 | 0.74 | stopped, lost, stopped | a fault |
+| t1507-j80 (saves, 1 cores, r11) | 1.29 | 0.00 | 0.12 | 0.09 | 0.74 | 0.01 | 0.34 | 0.00 | 0.74 | lost, stopped | a fault |
+| t1507-j179 (saves, 1 cores, r14) | 1.29 | 0.00 | 0.17 | 0.05 | 0.82 | -0.02 | 0.27 | 0.00 | 0.74 | stopped, lost, stopped | a fault |
+| t922-j201 (saves, 4 cores, r9) | 1.29 | 0.00 | 0.10 | 0.07 | 0.70 | 0.02 | 0.39 | 0.00 | 0.69 | lost, stopped, reclaimed | a fault |
+| t922-j222 (saves, 4 cores, r9) | 1.28 | 0.00 | 0.07 | 0.07 | 0.73 | 0.02 | 0.40 | 0.00 | 0.69 | lost, stopped | a fault |
+| t922-j211 (saves, 4 cores, r9) | 1.27 | 0.00 | 0.08 | 0.03 | 0.75 | -0.01 | 0.43 | 0.00 | 0.69 | lost, stopped | a fault |
+| t922-j198 (saves, 4 cores, r9) | 1.26 | 0.00 | 0.06 | 0.06 | 0.72 | 0.02 | 0.41 | 0.00 | 0.69 | lost, stopped | a fault |
+| t922-j204 (saves, 4 cores, r9) | 1.26 | 0.00 | 0.06 | 0.06 | 0.75 | -0.01 | 0.40 | 0.00 | 0.69 | lost, stopped | a fault |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 781696 | 0.000 s | 0.000 s |
+| First block: from a binding until its program computes | 1755534 | 18.362 s | 984.687 s |
+| Commit: from a program's end until its output is committed | 987192 | 2.295 s | 9.181 s |
+
+**Links set the bulk, and lost saves the tail.** The links end together at 1.15, with 12% of what jobs read crossing them. No slow machine is left among the last jobs. All ten are of about six hours, and lost 0.3 to 0.4 of the bound when a machine was lost.
+At 40,000 slots, such jobs were those whose images could not be resumed while their site was down, since the model gives each site a [class of machine](auto-save-planning.md) of its own.
+
+### The scoreboard, before and after
+
+These are paired changes from `778eda0c` to `2e704ef4`, on seeds 900001 to 900012 at 1,000 slots, which nothing was tuned on. [Performance](../docs/reference/performance.md#nights-in-virtual-time) has the new figures themselves.
+
+| Row | Finish before | Change | Medium tasks before | Change |
+|---|---|---|---|---|
+| `real` | 2.34 | −0.94 ± 0.03 | 4.9 | −1.9 |
+| `long-jobs` | 1.63 | −0.36 ± 0.16 | 2.2 | −1.0 |
+| `heavy` | 1.36 | −0.06 ± 0.01 | 4.2 | −1.2 |
+| `third-night` | 1.49 | −0.06 ± 0.02 | 4.1 | −1.2 |
+| `stampede-steps` | 1.24 | 0.00 ± 0.02 | 1.6 | −0.2 |
+| `night-steps` | 1.17 | +0.01 ± 0.02 | 1.3 | −0.3 |
+| `columns` | 1.07 | **+0.02 ± 0.01** | 1.3 | −0.3 |
+| `reclaim-wave` | 1.26 | **+0.04 ± 0.02** | 1.2 | −0.1 |
+| `night` | 1.25 | **+0.05 ± 0.02** | 1.2 | −0.1 |
+| `skims` | 1.07 | **+0.15 ± 0.01**, mostly since the model now charges for third copies | 1.4 | −0.3 |
+
+So tasks end sooner everywhere, but nights of uncuttable, even jobs end later than they did. Three changes to the planner were made side by side, and their sum was not tuned. The planner grew from 12,650 lines to 13,700, where it should have shrunk.
+
 ## The questions for many machines, written before the runs
 
 One machine replays about 1,100 slots, and only saturated. The model is the only thing that has run `real-night` at a size where its links, and not a few jobs, set the finish.
