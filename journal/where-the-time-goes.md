@@ -58,7 +58,7 @@ Times without a unit are over the limit.
 
 ## A fifth of the full size, after the changes
 
-This is `simulate real-night --full-size --scale 100 --seeds 900001 --table` on `2e704ef4`, with trees by day, saved memory, kept inputs, the new forecasts and turns.
+This is `simulate real-night --full-size --scale 100 --seeds 900001 --table` on `c86e4791`, with trees by day, saved memory, kept inputs, the new forecasts and turns.
 **It is not the full size.** Four such runs of builds in between were stopped: at their pace they needed 100 minutes or more, against 60 before. A fifth of the model's thread was the search for jobs that read a pilot's inputs again, which has since been bounded.
 
 987192 jobs on 100000 slots took 39725 s, which stands for 11.0 h: **1.36 times the limit** of 29122 s.
@@ -112,7 +112,7 @@ At 40,000 slots, such jobs were those whose images could not be resumed while th
 
 ### The scoreboard, before and after
 
-These are paired changes from `778eda0c` to `2e704ef4`, on seeds 900001 to 900012 at 1,000 slots, which nothing was tuned on. [Performance](../docs/reference/performance.md#nights-in-virtual-time) has the new figures themselves.
+These are paired changes from `778eda0c` to `c86e4791`, on seeds 900001 to 900012 at 1,000 slots, which nothing was tuned on. [Performance](../docs/reference/performance.md#nights-in-virtual-time) has the new figures themselves.
 
 | Row | Finish before | Change | Medium tasks before | Change |
 |---|---|---|---|---|
