@@ -131,3 +131,57 @@ The simulation of the log's copy does not notice a leader that never doubts its 
 - Destinations other than a folder, and one that moves. Clocks that jump. Factories, and the Python package.
 - Two faults where one is promised, such as an old store's disk together with a lost one. A restore then still says that nothing is lost.
 - Why another run of `uploads`, on a busy disk, once ended with 8 to 13 single copies on each store. That count includes uploads whose second copy has just failed, which have not committed. It did not recur.
+
+## The second check
+
+Another model tester repeated the check after the planner, the format of saves, origins' trees, caches' records and cancelled jobs' logs had changed. The load from other work was about 60.
+The scripts had the three edits above. Beside their users, four new runs have more:
+
+- **Programs that save.** Each has 0.6 to 9 MB of state, which it changes in place, grows and shrinks, and which must end with the hash that a model gives. They exit to save, save on a signal, or use `--auto-save`.
+  Each reports four ticks a second, and saves every 2 s. A resume may lose 9 ticks, or 17 from an image, which may take an interval to store.
+- **Cancellations**, some after a hold. `tess logs` must give each finished step once and in order, and the same lines at the end of the run.
+- **Faults.** A cache is killed just as a save's file grows, or during or after a last save on notice. It returns at once, after 5 s, or empty.
+
+`saves` has those faults, reclaims and lost leaders. `full` adds caches of 40 MB whose disks are filled. `mixed` adds cuts, pauses and lost disks, and `upgrade` begins on 0.8.0. Those two do not judge how much is lost.
+In all of them, a program with `--checkpoint` lost at most 8 ticks, which is its interval, and one with `--auto-save` 10. Jobs that were raced are left out of that.
+
+| Run | Seed | Commit | Tasks | Result |
+|---|---|---|---|---|
+| `all` | 53001 | `2bb0853d` | 176 | Sound |
+| `reclaim` | 53002 | `2bb0853d` | 342 | The tester had left `--friend-list` off ROOT files, so a task failed, rightly. |
+| `saves` | 53003 | `2bb0853d` | 157 | Sound |
+| `upgrade` | 53004 | `2bb0853d` | 126 | Sound |
+| `full` | 53005 | `2bb0853d` | 139 | **[5303](bugs/5303-logs-in-a-save-on-the-stores.md)**. The checker also wanted logs of two jobs that may have saved nothing, and was corrected. It still names the other two. |
+| `full` | 53005 | `b9e7f107` + 5303 | 140 | Sound |
+| `reclaim` | 53002 | the same | 260 | **5304**, open: a job started at a site 64 ms after its drain, where the checker allows 50. |
+| `mixed` | 53006 | the same | 158 | Sound |
+| `faults` | 53007 | the same | 309 | Sound |
+| `ops`, with 5 restores | 53008 | the same | 595 | **[5305](bugs/5305-waiting-for-a-region-that-is-avoided.md)**, which led to **5306**, open |
+| `thin` | 53009 | the same | 485 | Sound. Its tiny caches fetched 1.9 to 2.0 times the distinct blocks. |
+| `thin` | 53009 | `778eda0c` | 499 | Sound, with 2.1 times |
+| `saves`, with states of 30 and 60 MB | 53010 | `b9e7f107` + 5303 | 125 | Sound |
+| `room` | 53011 | the same | 426 | Sound |
+| `ops`, printing the planner's waits | 53008 | `c86e4791` | 592 | Sound, though it lacked the fix of 5305. So the next row does not prove that fix. |
+| `ops` | 53008 | `c01dfca6` | 597 | Sound |
+| `ops` for 20 s with no faults, printing the typical length | 53008 | `778eda0c`, `c01dfca6` | | Sound |
+| `all` | 53012 | `c01dfca6` | 174 | Sound |
+| `full` | 53013 | `c01dfca6` | 120 | Sound |
+| `upgrade` | 53014 | `c01dfca6` | 158 | Sound |
+| `saves` | 53015 | `c01dfca6` | 132 | Sound |
+| `faults` | 53016 | `c01dfca6` | 295 | Sound |
+
+`c01dfca6` has every fix above. Before those, 29 reproductions of earlier bugs in sharing slots, races, bad machines and saves all passed, at `2bb0853d`.
+No run had states of gigabytes, two origins, or machines of different kinds.
+
+The tester also read the tests that had changed since `778eda0c`, and ran the old forms of the doubtful ones.
+
+| Change | As strict? |
+|---|---|
+| The stampede's test summed four seeds, after its one seed had failed. | No, and it hid a loss (5300, open). Over seeds 1 to 12 at a quarter of the scale, finish over bound went from 1.35 to 1.53, and is now 1.45. The largest step is `d6123e20`. The one seed is back, and passes by a hair. |
+| The forecast's test allowed 25%, in place of 15%. | No. The forecast was mended, and 15% is back. |
+| The test of the stated wait for data gained a job that blocks its slot. | Yes. The wait is stated in typical jobs, and the old workload's job that never ended now lengthens those. |
+| The test of large reports uses the policy `warm-first`. | Yes. It needs whole jobs, and the planner now cuts these. |
+| Races take the next free slot, and preemptions have no cap. | Yes, for what the design now says. |
+| The readers behind a thin link have a file each. | Yes. Pilots would keep a shared one. |
+| The test of a cache's damaged secret was deleted. | Yes. New blocks have no secret, and another test loses that of old ones. |
+| Tests of tags and fields for releases before 0.8 were deleted or renamed. | They went with their code. |
