@@ -85,5 +85,17 @@ The samples came to only about a fifth of the replay's time, perhaps because man
 | `local` and `sealed`, which read, check and encrypt bytes | 4.6 | 2.2 |
 | All samples | 73 | 99 |
 
-So the work on bytes halved, but it was 6% of the samples. Starting and tracing processes is a third, and it grew by half. We did not count whether the new build starts more processes or pays more for each.
-Initializing takes 8 to 11 ms in both builds (`GODEBUG=inittrace=1 tess version`, on a busy machine), which suggests more starts. Count them first.
+So the work on bytes halved, but it was 6% of the samples. Starting and tracing processes is a third, and it grew by half.
+Initializing takes 8 to 11 ms in both builds (`GODEBUG=inittrace=1 tess version`, on a busy machine), which suggested more starts. So two more nights of each build ran side by side under `perf record -e dummy`, which lists every `exec`. None broke a promise.
+
+| 0.8.0, and then `c5130757` | `night` 900102 | `night` 900103 |
+|---|---|---|
+| Finish over the bound | 1.27, 1.38 | 1.30, 1.37 |
+| CPU seconds of servers, pilots and jobs | 582, 695 | 601, 694 |
+| Jobs that were cut, of about 620 with steps | 138, 390 | 90, 382 |
+| **Pieces** | 344, 2,106 | 348, 1,518 |
+| Starts of `/proc/self/exe`, which is how supervisors start | 1,304, 2,419 | 1,232, 1,955 |
+| Starts of the job's program | 10,022, 10,016 | 10,514, 10,524 |
+
+The new planner cuts these nights into four to six times as many pieces for the same steps, and they end no sooner. Each piece needs a binding, a start and a commit, so this is the likeliest cause of the extra CPU.
+It is not proved. The next measurement is the new build with the old number of pieces. Even that would only come back to about 0.8.0's cost: the aim needs a cheaper step, since pilots and jobs take about 40 ms for each start of a program.
