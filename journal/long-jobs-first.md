@@ -102,3 +102,14 @@ So **not knowing lengths still costs about 0.17,** by way of a handful of jobs. 
   A second attempt at another site, started once a job has proved long, would mend that for a few percent of the slots. It needs a racer that may outlive its rival with saves of its own.
 - **It was cold, looked short and read much,** so its bytes came at 0.6 to 0.7. Jobs that cannot be cut have about a third of the cold bytes, and take the links in the order of their work for each byte.
 - **It waited for a slot though it was urgent,** if it was wide, needed a steady GPU, or belonged to a heavy user. Since tasks have had turns, jobs that only may be long can also start as late as 0.7. Raising the factor of 1.1 in `Grid.Fear` would trade medium tasks' waits for that, and was not tried.
+
+## What the model could not show (5306, open)
+
+A model tester's recorded check saw the grid's typical length reach hours, where its jobs took seconds. Logging every sample of one such run showed two causes, and the model has neither.
+
+| Sample | Cause | Likely rule |
+|---|---|---|
+| A piece that ran for 3.4 s said that its job takes 20,000 s. | Its share was 0.0002, since shares go by bytes and its file was tiny. It counted as much as a whole job, and the task's later small pieces were then ignored. | Weigh each sample by its share, so that a task's mean is its time over its work. |
+| A run of 0.4 s said that its piece takes at least 1,300 s. | With `--entries`, `shown` takes the present step for one of 10,000 in a file, though a range covers many of them at once. | Extrapolate only from finished steps. |
+
+Inflated lengths may also be why real replays now cut [four to six times as many pieces](cost-of-0.9.md), but that was not tested.
