@@ -271,7 +271,19 @@ func (s *server) tally(v *view, peers []*api.Node, answers map[string]storeclien
 }
 
 // batch starts the copies that some objects need. Unless it fails, it calls done for each, with what is left to do for it or nil.
+// The survey and the backlog may both have an object. Only the one that claimed it before counting copies it, or each copy would be sent twice.
 func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
+	claimed := map[packs.ID]bool{}
+	for _, id := range ids {
+		if _, taken := r.claims.LoadOrStore(id, true); !taken {
+			claimed[id] = true
+		}
+	}
+	defer func() {
+		for id := range claimed {
+			r.claims.Delete(id)
+		}
+	}()
 	found, err := r.countNearby(ctx, r.view, ids)
 	if err != nil {
 		return err
@@ -291,13 +303,18 @@ func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left
 				e.lack = secondCopy
 			}
 			done(i, e)
-		case r.wants(h.staying, r.view.up):
+		case !r.wants(h.staying, r.view.up):
+			done(i, r.left(id, h.staying, nil))
+		case !claimed[id]:
+			done(i, &entry{id: id, lack: lackOf(h.staying), due: time.Now().Add(retryAfter)})
+		default:
+			delete(claimed, id)
 			r.copies.Go(func() error {
-				done(i, r.mend(ctx, id, h.staying))
+				left := r.mend(ctx, id, h.staying)
+				r.claims.Delete(id)
+				done(i, left)
 				return nil
 			})
-		default:
-			done(i, r.left(id, h.staying, nil))
 		}
 	}
 	return nil

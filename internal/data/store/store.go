@@ -77,6 +77,7 @@ type server struct {
 	unanswered sync.Map // the stores, by name, that have failed a count since the last view
 	ration     ration
 	backlog    backlog
+	claims     sync.Map // the objects that a repair is counting or copying, by packs.ID
 	guests     guests
 	uploading  uploading
 	partials   partials
