@@ -1,7 +1,6 @@
 """Builds the Python package together with the tess command. `pip install ./python` gives the package alone."""
 
 import os
-import platform
 import subprocess
 
 from setuptools import Command, setup
@@ -26,10 +25,21 @@ class BuildCommand(Command):  # type: ignore[misc]
         subprocess.run(build, env=os.environ | {"CGO_ENABLED": "0"}, check=True)
 
 
+def platform_tag() -> str:
+    """Return the wheel's tag for what Go builds, so that GOOS and GOARCH make a wheel for another machine."""
+    target = subprocess.run(["go", "env", "GOOS", "GOARCH"], check=True, capture_output=True, text=True).stdout.split()
+    return {
+        ("linux", "amd64"): "manylinux2014_x86_64",  # the command is static, so it suits every Linux
+        ("linux", "arm64"): "manylinux2014_aarch64",
+        ("linux", "ppc64le"): "manylinux2014_ppc64le",
+        ("darwin", "amd64"): "macosx_12_0_x86_64",  # the oldest on which Go runs
+        ("darwin", "arm64"): "macosx_12_0_arm64",
+    }[target[0], target[1]]
+
+
 setup(
     package_dir={"": "python/src"},
     scripts=["tess"],
     cmdclass={"build_scripts": BuildCommand},
-    # The command is static, so it suits every Linux.
-    options={"bdist_wheel": {"plat_name": f"manylinux2014_{platform.machine()}"}},
+    options={"bdist_wheel": {"plat_name": platform_tag()}},
 )

@@ -76,7 +76,7 @@ func withArch(needs *api.Needs, arch, file string) (_ *api.Needs, warnings []str
 	}
 	with := &api.Needs{Tags: []string{ArchTag + arch}}
 	proto.Merge(with, needs)
-	if arch != runtime.GOARCH {
+	if arch != runtime.GOARCH && runtime.GOOS == "linux" {
 		warnings = append(warnings, fmt.Sprintf("%s was built for %s, so the jobs wait for such machines; if they do not use it, add --arch any", file, arch))
 	}
 	return with, warnings

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -31,7 +32,8 @@ func ConfigPath(path string) string {
 	if path == "" {
 		path = os.Getenv("TESS_CONFIG")
 	}
-	if dir, err := os.UserConfigDir(); path == "" && err == nil {
+	if home, err := os.UserHomeDir(); path == "" && (err == nil || os.Getenv("XDG_CONFIG_HOME") != "") {
+		dir := cmp.Or(os.Getenv("XDG_CONFIG_HOME"), filepath.Join(home, ".config")) // on a Mac too, unlike os.UserConfigDir
 		path = filepath.Join(dir, "tess", "client.yaml")
 	}
 	return path

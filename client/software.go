@@ -73,6 +73,9 @@ func readSoftware(ctx context.Context, dir string, o SoftwareOptions) (*tree, *a
 	if len(t.entries) == 0 {
 		return nil, nil, invalid(fmt.Errorf("%s is empty", dir))
 	}
+	if err := t.checkSystem(dir); err != nil {
+		return nil, nil, invalid(err)
+	}
 	prefix := filepath.Clean(cmp.Or(o.At, t.prefix(dir)))
 	info := &api.SoftwareInfo{Path: prefix}
 	if info.Env, err = t.activate(ctx, dir, prefix); err != nil {

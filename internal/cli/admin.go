@@ -12,6 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
+	"example.org/tess/internal/data/placement"
 )
 
 func newAdminCommand() *cobra.Command {
@@ -148,4 +149,12 @@ func newConfigCommand() *cobra.Command {
 			}
 			return printYAML(cmd, cfg)
 		})
+}
+
+// warnOfExposure follows `admin apply`, which has succeeded whatever this finds.
+func warnOfExposure(cmd *cobra.Command, c *client.Client) {
+	d, _ := c.Admin.GetDirectory(cmd.Context(), new(api.GetDirectoryRequest))
+	if text := placement.Exposure(d.Servers(api.Role_ROLE_STORE, "")); text != "" {
+		note(cmd, "warning: %s", printable(text))
+	}
 }

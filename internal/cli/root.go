@@ -45,11 +45,9 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	}
 	add(groupWork, newControlCommands()...)
 	add(groupWork, newDatasetCommand(), newSoftwareCommand(), newSubmitCommand(), newMergeCommand(), newStatusCommand(), newJobsCommand(), newWaitCommand(),
-		newGetCommand(), newPartialCommand(), newExportCommand(), newKeepCommand(), newQuotaCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(), newCatCommand(), newGetWithCommand(), newLoginCommand(),
-		newRunLocalCommand(), newWebCommand(), newDemoCommand(), newDemoJobCommand())
-	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand(), newUsageCommand(), newVersionCommand())
-	add(groupRoles, newMatchmakerCommand(), newRelayCommand(), newCacheCommand(), newSiteCacheCommand(), newOriginCommand(), newStoreCommand(),
-		newPilotCommand(), newFactoryCommand(), newGatewayCommand())
+		newGetCommand(), newPartialCommand(), newExportCommand(), newKeepCommand(), newQuotaCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(), newCatCommand(), newGetWithCommand(), newLoginCommand(), newWebCommand())
+	add(groupOperate, newAdminCommand(), newUsageCommand(), newVersionCommand())
+	addLinuxCommands(add)
 	guardFlags(root)
 	return root
 }

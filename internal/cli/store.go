@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -7,8 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
-	"example.org/tess/client"
-	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/platform/folder"
@@ -52,13 +52,5 @@ func newStoreInitCommand() *cobra.Command {
 			}
 			return nil
 		},
-	}
-}
-
-// warnOfExposure follows `admin apply`, which has succeeded whatever this finds.
-func warnOfExposure(cmd *cobra.Command, c *client.Client) {
-	d, _ := c.Admin.GetDirectory(cmd.Context(), new(api.GetDirectoryRequest))
-	if text := placement.Exposure(d.Servers(api.Role_ROLE_STORE, "")); text != "" {
-		note(cmd, "warning: %s", printable(text))
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/site/job"
+	jobplan "example.org/tess/internal/site/job/plan"
 	"example.org/tess/internal/syntax/cmdline"
 )
 
@@ -178,7 +178,7 @@ func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON 
 		out.row("Largest job", counted(plan.GetMostFiles(), "file")+", "+humanBytes(plan.GetMostBytes()))
 		out.row("Warm", describeWarmth(plan.GetWarmBytes(), plan.GetBytes()))
 	}
-	command, err := job.FirstCommand(plan.GetFirst())
+	command, err := jobplan.FirstCommand(plan.GetFirst())
 	if err != nil {
 		return usageError{err}
 	}

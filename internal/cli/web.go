@@ -61,7 +61,7 @@ func openBrowser(cmd *cobra.Command, address string) (cleanUp func()) {
 		_, err = fmt.Fprintf(f, `<meta http-equiv="refresh" content="0; url=%s">`, address)
 		cleanUp = func() { os.Remove(f.Name()) }
 		if err = errors.Join(err, f.Close()); err == nil {
-			err = exec.Command("xdg-open", f.Name()).Start()
+			err = exec.Command(opener, f.Name()).Start()
 		}
 	} else {
 		cleanUp = func() {}

@@ -260,5 +260,5 @@ func (svc *Server) Disk() (free, wanted int64, err error) {
 	if err != nil {
 		return 0, max(wanted, 1), err
 	}
-	return int64(disk.Bavail) * disk.Bsize, min(floor, int64(disk.Blocks)*disk.Bsize/10) + wanted, nil
+	return int64(disk.Bavail) * int64(disk.Bsize), min(floor, int64(disk.Blocks)*int64(disk.Bsize)/10) + wanted, nil //nolint:unconvert // not on macOS
 }

@@ -81,7 +81,7 @@ func diskStatus(disk *syscall.Statfs_t, err error) *api.NodeStatus {
 	if err != nil {
 		return &api.NodeStatus{Problems: []string{"cannot measure its disk: " + err.Error()}}
 	}
-	free, total := int64(disk.Bavail)*disk.Bsize, int64(disk.Blocks)*disk.Bsize
+	free, total := int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize) //nolint:unconvert // not on macOS
 	status := &api.NodeStatus{FreeBytes: free}
 	if free < min(2<<30, total/10) {
 		status.Problems = []string{"its disk has " + units.Size(free).Human() + " left, and it stops when that is gone"}

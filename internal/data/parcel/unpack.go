@@ -30,10 +30,14 @@ func (m *Manifest) Unpack(root *os.Root, files []File, from func(offset int64) i
 
 func (m *Manifest) unpack(root *os.Root, files []File, from func(int64) io.Reader, sync func(*os.File) error) error {
 	hasher, buf := blake3.New(32, nil), m.buffer()
-	for _, f := range files {
+	placed := placed{root: root, names: map[uint64]string{}}
+	for i, f := range files {
 		hasher.Reset()
 		if f.Size == 0 && f.createEmpty(root, hasher, buf) || f.presentIn(root, hasher, buf, sync) {
 			continue
+		}
+		if err := placed.checkFree(f, files[:i]); err != nil {
+			return err
 		}
 		hasher.Reset()
 		if err := f.unpack(root, from, hasher, buf, sync); err != nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -60,7 +59,7 @@ func hostname() string {
 func machineID() string {
 	const file = "/etc/machine-id"
 	id, err := os.ReadFile(file)
-	if err != nil || len(bytes.TrimSpace(id)) != 32 || !slices.Contains(lastingDisks(), kindOf(file)) {
+	if err != nil || len(bytes.TrimSpace(id)) != 32 || !lasting(file) {
 		container, unknown := os.Readlink("/proc/self/ns/pid")
 		if id, err = os.ReadFile(bootID); err != nil || unknown != nil {
 			return ""
@@ -89,21 +88,4 @@ func placeOf(path string) string {
 		return rand.Text()
 	}
 	return fmt.Sprintf("%s-%d", bytes.TrimSpace(boot), stat.Dev)
-}
-
-// Local reports whether path is on a kind of file system that is known to be this machine's own.
-func Local(path string) bool {
-	return slices.Contains(append([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}, lastingDisks()...), kindOf(path))
-}
-
-func lastingDisks() []uint32 {
-	const zfs, bcachefs = 0x2fc12fc1, 0xca451a4e
-	return []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfs, bcachefs}
-}
-
-// kindOf returns the number of a path's kind of file system, or 0.
-func kindOf(path string) uint32 {
-	var fs unix.Statfs_t
-	_ = unix.Statfs(path, &fs)
-	return uint32(fs.Type) //nolint:gosec // Linux's own numbers have 32 bits
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/plan"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -19,7 +20,7 @@ func TestPlaceholders(t *testing.T) {
 		Program: &api.Program{Command: []string{"{inputs}", "-i={inputs}", "cat {inputs} >{dataset}", "{syst}", "{other}", "{slice}/{slices}"}},
 	}
 	want := []string{"a/{job}.root", "it's; b", "-i=a/{job}.root", "-i=it's; b", `cat a/{job}.root "it's; b" >mu`, "{job}", "{other}", "0/1", "j3"}
-	if got, err := FirstCommand(b); err != nil || !slices.Equal(got, want) {
+	if got, err := plan.FirstCommand(b); err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q\nwant %q", got, want)
 	}
 }

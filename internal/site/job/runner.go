@@ -118,16 +118,6 @@ func Explain(report *api.Report, err error) { fault.Explain(report, err) }
 // GridFault marks err as never the job's own, however often the job meets it.
 func GridFault(err error) error { return fault.OfGrid(err) }
 
-// FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
-func FirstCommand(b *api.Binding) ([]string, error) {
-	p := plan.New(b)
-	if p.Steps() == 0 {
-		return p.Words, nil
-	}
-	files := b.Data()
-	return p.Command(0, func(i int) string { return files[i].GetFile().GetPath() })
-}
-
 // OptionalMounts is all that jobs may have shown to them beyond the pilot's mounts, given its repositories' folders and its Apptainer, if any.
 func OptionalMounts(cvmfs map[string]string, apptainer string) map[string]string {
 	mounts := map[string]string{}

@@ -46,6 +46,9 @@ type hostFault struct{ error }
 
 func (f hostFault) Unwrap() error { return f.error }
 
+// OfHost marks the error for those who do not link this package.
+func (hostFault) OfHost() {}
+
 // HostAtFault reports whether err says that the machine builds no sandbox, for a reason that is not the job's.
 func HostAtFault(err error) bool { return errors.As(err, new(hostFault)) }
 

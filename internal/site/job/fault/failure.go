@@ -11,7 +11,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/site/sandbox"
 )
 
 // Failure ends an attempt with an outcome of its own. Any other error costs the
@@ -82,7 +81,7 @@ func Explain(report *api.Report, err error) {
 	report.Outcome = api.Outcome_OUTCOME_SYSTEM_FAULT
 	f, classed := errors.AsType[*Failure](err)
 	_, grids := errors.AsType[gridFault](err)
-	_, hosts := errors.AsType[Host](err)
+	_, hosts := errors.AsType[hostFault](err)
 	switch {
 	case classed:
 		report.Outcome, report.Cause, report.ExitCode = f.outcome, f.cause, int32(f.ExitCode)
@@ -91,7 +90,7 @@ func Explain(report *api.Report, err error) {
 	case grids:
 		report.Cause = api.Cause_CAUSE_GRID
 		report.LostParts, _ = errors.AsType[LostParts](err)
-	case OfDisk(err) || hosts || sandbox.HostAtFault(err):
+	case OfDisk(err) || hosts:
 		report.Cause = api.Cause_CAUSE_MACHINE
 	case errors.Is(err, syscall.ENAMETOOLONG):
 		report.Outcome = api.Outcome_OUTCOME_FAILED
@@ -139,6 +138,15 @@ var ErrNoSoftware = New(api.Outcome_OUTCOME_STOPPED, "it gave up its slot, since
 func Starved(in *api.Input) *Failure {
 	return New(api.Outcome_OUTCOME_STOPPED, "it gave up its slot, to wait in the queue for its input %s", in.GetFile().GetPath()).Because(api.Cause_CAUSE_STARVED)
 }
+
+// A hostFault is an error of this machine, such as a Host, or a sandbox that it cannot build.
+type hostFault interface {
+	error
+	OfHost()
+}
+
+// OfHost marks a hostFault.
+func (Host) OfHost() {}
 
 // A Host says what is wrong with this machine.
 type Host string

@@ -176,3 +176,13 @@ func (p Plan) ResidentCommand(step int, input func(int) string) ([]string, error
 
 // MostThreads is far above what sound programs start, even those that go by the machine's cores.
 func (p Plan) MostThreads() int { return 4096 + 1024*int(p.b.GetNeeds().GetResources().GetCores()) }
+
+// FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
+func FirstCommand(b *api.Binding) ([]string, error) {
+	p := New(b)
+	if p.Steps() == 0 {
+		return p.Words, nil
+	}
+	files := b.Data()
+	return p.Command(0, func(i int) string { return files[i].GetFile().GetPath() })
+}
