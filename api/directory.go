@@ -9,6 +9,14 @@ import (
 // Lease is the grid's lease, from which its other short timers derive.
 func (d *Directory) Lease() time.Duration { return Duration(d.GetLayout().GetSettings().GetLeaseS()) }
 
+// NewestKey names the key with which the grid signs, or is 0 if that is not known.
+func (d *Directory) NewestKey() uint32 {
+	if len(d.GetKeyIds()) == 0 {
+		return 0
+	}
+	return d.GetKeyIds()[0]
+}
+
 // Node finds a server by name, or returns nil.
 func (d *Directory) Node(name string) *Node {
 	for _, n := range d.GetNodes() {
@@ -79,10 +87,10 @@ func Addresses(nodes []*Node) []string {
 	return addresses
 }
 
-// ForRegion keeps what a reader in a region needs: the settings, its relays and caches, its sites' caches,
+// ForRegion keeps what a reader in a region needs: the settings, the keys' ids, its relays and caches, its sites' caches,
 // the stores and the matchmakers.
 func (d *Directory) ForRegion(region string) *Directory {
-	trimmed := &Directory{Epoch: d.GetEpoch(), Layout: &Layout{Settings: d.GetLayout().GetSettings()}}
+	trimmed := &Directory{Epoch: d.GetEpoch(), KeyIds: d.GetKeyIds(), Layout: &Layout{Settings: d.GetLayout().GetSettings()}}
 	for _, n := range d.GetNodes() {
 		switch n.GetRole() {
 		case Role_ROLE_STORE, Role_ROLE_MATCHMAKER:

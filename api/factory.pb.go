@@ -30,10 +30,11 @@ type OfferRequest struct {
 	TimeS         float64                `protobuf:"fixed64,3,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"` // the longest that one pilot lives; 0 is no limit
 	Lendable      uint32                 `protobuf:"varint,4,opt,name=lendable,proto3" json:"lendable,omitempty"`         // how many pilots it could have beyond those connected; the planner counts them as slots
 	CycleS        float64                `protobuf:"fixed64,5,opt,name=cycle_s,json=cycleS,proto3" json:"cycle_s,omitempty"`
-	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`              // why the site is failing, for `tess grid`
-	IdleS         float64                `protobuf:"fixed64,7,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"`   // how long a pilot may have cores to spare before it is emptied and dismissed; 0 is for ever
-	Holding       *Holding               `protobuf:"bytes,8,opt,name=holding,proto3" json:"holding,omitempty"`              // unset before release 0.7
-	DryRun        bool                   `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"` // it is answered and then forgotten, and any offer of the factory itself stands
+	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`                        // why the site is failing, for `tess grid`
+	IdleS         float64                `protobuf:"fixed64,7,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"`             // how long a pilot may have cores to spare before it is emptied and dismissed; 0 is for ever
+	Holding       *Holding               `protobuf:"bytes,8,opt,name=holding,proto3" json:"holding,omitempty"`                        // unset before release 0.7
+	DryRun        bool                   `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`           // it is answered and then forgotten, and any offer of the factory itself stands
+	OldestKey     uint32                 `protobuf:"varint,10,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"` // that its pilots which have yet to join need; 0 if it has none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +132,13 @@ func (x *OfferRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *OfferRequest) GetOldestKey() uint32 {
+	if x != nil {
+		return x.OldestKey
+	}
+	return 0
+}
+
 // Holding is what a factory takes of a budget that it shares with others.
 type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -221,6 +229,7 @@ type OfferResponse struct {
 	MayStart      *uint32          `protobuf:"varint,7,opt,name=may_start,json=mayStart,proto3,oneof" json:"may_start,omitempty"`                                                                         // set if its site shares a budget: the most that it may ask for before its next offer
 	SentBytes     map[string]int64 `protobuf:"bytes,49,rep,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by the machines of those pilots that say, since each started
 	Matchmakers   []string         `protobuf:"bytes,50,rep,name=matchmakers,proto3" json:"matchmakers,omitempty"`                                                                                         // their addresses, which may have changed since the site's token was issued
+	NewestKey     uint32           `protobuf:"varint,51,opt,name=newest_key,json=newestKey,proto3" json:"newest_key,omitempty"`                                                                           // with which the grid signs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,11 +327,18 @@ func (x *OfferResponse) GetMatchmakers() []string {
 	return nil
 }
 
+func (x *OfferResponse) GetNewestKey() uint32 {
+	if x != nil {
+		return x.NewestKey
+	}
+	return 0
+}
+
 var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\x96\x02\n" +
+	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\xb5\x02\n" +
 	"\fOfferRequest\x12\x18\n" +
 	"\afactory\x18\x01 \x01(\tR\afactory\x12*\n" +
 	"\amachine\x18\x02 \x01(\v2\x10.tess.v1.MachineR\amachine\x12\x15\n" +
@@ -332,14 +348,17 @@ const file_api_factory_proto_rawDesc = "" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x15\n" +
 	"\x06idle_s\x18\a \x01(\x01R\x05idleS\x12*\n" +
 	"\aholding\x18\b \x01(\v2\x10.tess.v1.HoldingR\aholding\x12\x17\n" +
-	"\adry_run\x18\t \x01(\bR\x06dryRun\"\x8f\x01\n" +
+	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1d\n" +
+	"\n" +
+	"oldest_key\x18\n" +
+	" \x01(\rR\toldestKey\"\x8f\x01\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\rR\x05cores\x12\x19\n" +
 	"\bper_hour\x18\x02 \x01(\x01R\aperHour\x12\x16\n" +
 	"\x06coming\x18\x03 \x01(\rR\x06coming\x12\x1c\n" +
 	"\tstartable\x18\x04 \x01(\rR\tstartable\x12\x1d\n" +
 	"\n" +
-	"pilot_hour\x18\x05 \x01(\x01R\tpilotHour\"\x98\x03\n" +
+	"pilot_hour\x18\x05 \x01(\x01R\tpilotHour\"\xb7\x03\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x1c\n" +
 	"\tconnected\x18\x02 \x03(\tR\tconnected\x12\x12\n" +
@@ -352,7 +371,9 @@ const file_api_factory_proto_rawDesc = "" +
 	"\tmay_start\x18\a \x01(\rH\x00R\bmayStart\x88\x01\x01\x12D\n" +
 	"\n" +
 	"sent_bytes\x181 \x03(\v2%.tess.v1.OfferResponse.SentBytesEntryR\tsentBytes\x12 \n" +
-	"\vmatchmakers\x182 \x03(\tR\vmatchmakers\x1a<\n" +
+	"\vmatchmakers\x182 \x03(\tR\vmatchmakers\x12\x1d\n" +
+	"\n" +
+	"newest_key\x183 \x01(\rR\tnewestKey\x1a<\n" +
 	"\x0eSentBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\f\n" +

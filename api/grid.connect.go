@@ -46,6 +46,8 @@ const (
 	GridWatchProcedure = "/tess.v1.Grid/Watch"
 	// GridEnterProcedure is the fully-qualified name of the Grid's Enter RPC.
 	GridEnterProcedure = "/tess.v1.Grid/Enter"
+	// GridRenewProcedure is the fully-qualified name of the Grid's Renew RPC.
+	GridRenewProcedure = "/tess.v1.Grid/Renew"
 	// AdminGetDirectoryProcedure is the fully-qualified name of the Admin's GetDirectory RPC.
 	AdminGetDirectoryProcedure = "/tess.v1.Admin/GetDirectory"
 	// AdminApplyProcedure is the fully-qualified name of the Admin's Apply RPC.
@@ -66,6 +68,8 @@ const (
 	AdminRotateKeyProcedure = "/tess.v1.Admin/RotateKey"
 	// AdminNoteBackupProcedure is the fully-qualified name of the Admin's NoteBackup RPC.
 	AdminNoteBackupProcedure = "/tess.v1.Admin/NoteBackup"
+	// AdminListActsProcedure is the fully-qualified name of the Admin's ListActs RPC.
+	AdminListActsProcedure = "/tess.v1.Admin/ListActs"
 	// SecretsGetPathKeyProcedure is the fully-qualified name of the Secrets's GetPathKey RPC.
 	SecretsGetPathKeyProcedure = "/tess.v1.Secrets/GetPathKey"
 	// LoginGetProviderProcedure is the fully-qualified name of the Login's GetProvider RPC.
@@ -86,6 +90,8 @@ type GridClient interface {
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
 	// Enter trades a site's token for a pilot's session.
 	Enter(context.Context, *EnterRequest) (*EnterResponse, error)
+	// Renew signs the caller's site's token with the newest key. Its id and its end stay the same.
+	Renew(context.Context, *RenewRequest) (*IssueTokenResponse, error)
 }
 
 // NewGridClient constructs a client for the tess.v1.Grid service. By default, it uses the Connect
@@ -117,6 +123,12 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("Enter")),
 			connect.WithClientOptions(opts...),
 		),
+		renew: connect.NewClient[RenewRequest, IssueTokenResponse](
+			httpClient,
+			baseURL+GridRenewProcedure,
+			connect.WithSchema(gridMethods.ByName("Renew")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -125,6 +137,7 @@ type gridClient struct {
 	join  *connect.Client[JoinRequest, Grant]
 	watch *connect.Client[WatchRequest, WatchResponse]
 	enter *connect.Client[EnterRequest, EnterResponse]
+	renew *connect.Client[RenewRequest, IssueTokenResponse]
 }
 
 // Join calls tess.v1.Grid.Join.
@@ -154,6 +167,15 @@ func (c *gridClient) Enter(ctx context.Context, req *EnterRequest) (*EnterRespon
 	return nil, err
 }
 
+// Renew calls tess.v1.Grid.Renew.
+func (c *gridClient) Renew(ctx context.Context, req *RenewRequest) (*IssueTokenResponse, error) {
+	response, err := c.renew.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GridHandler is an implementation of the tess.v1.Grid service.
 type GridHandler interface {
 	// Join trades a server's token for its certificate and keys, and records its address. Repeating it renews them.
@@ -162,6 +184,8 @@ type GridHandler interface {
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
 	// Enter trades a site's token for a pilot's session.
 	Enter(context.Context, *EnterRequest) (*EnterResponse, error)
+	// Renew signs the caller's site's token with the newest key. Its id and its end stay the same.
+	Renew(context.Context, *RenewRequest) (*IssueTokenResponse, error)
 }
 
 // NewGridHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -189,6 +213,12 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("Enter")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridRenewHandler := connect.NewUnaryHandlerSimple(
+		GridRenewProcedure,
+		svc.Renew,
+		connect.WithSchema(gridMethods.ByName("Renew")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Grid/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GridJoinProcedure:
@@ -197,6 +227,8 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridWatchHandler.ServeHTTP(w, r)
 		case GridEnterProcedure:
 			gridEnterHandler.ServeHTTP(w, r)
+		case GridRenewProcedure:
+			gridRenewHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -218,6 +250,10 @@ func (UnimplementedGridHandler) Enter(context.Context, *EnterRequest) (*EnterRes
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Grid.Enter is not implemented"))
 }
 
+func (UnimplementedGridHandler) Renew(context.Context, *RenewRequest) (*IssueTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Grid.Renew is not implemented"))
+}
+
 // AdminClient is a client for the tess.v1.Admin service.
 type AdminClient interface {
 	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
@@ -233,6 +269,8 @@ type AdminClient interface {
 	RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error)
 	// NoteBackup records that a backup has just been saved and read back, for the alert on its age.
 	NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error)
+	// ListActs says who has changed what.
+	ListActs(context.Context, *ListActsRequest) (*ListActsResponse, error)
 }
 
 // NewAdminClient constructs a client for the tess.v1.Admin service. By default, it uses the Connect
@@ -306,6 +344,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("NoteBackup")),
 			connect.WithClientOptions(opts...),
 		),
+		listActs: connect.NewClient[ListActsRequest, ListActsResponse](
+			httpClient,
+			baseURL+AdminListActsProcedure,
+			connect.WithSchema(adminMethods.ByName("ListActs")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -321,6 +365,7 @@ type adminClient struct {
 	setNodeState *connect.Client[SetNodeStateRequest, SetNodeStateResponse]
 	rotateKey    *connect.Client[RotateKeyRequest, RotateKeyResponse]
 	noteBackup   *connect.Client[NoteBackupRequest, NoteBackupResponse]
+	listActs     *connect.Client[ListActsRequest, ListActsResponse]
 }
 
 // GetDirectory calls tess.v1.Admin.GetDirectory.
@@ -413,6 +458,15 @@ func (c *adminClient) NoteBackup(ctx context.Context, req *NoteBackupRequest) (*
 	return nil, err
 }
 
+// ListActs calls tess.v1.Admin.ListActs.
+func (c *adminClient) ListActs(ctx context.Context, req *ListActsRequest) (*ListActsResponse, error) {
+	response, err := c.listActs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminHandler is an implementation of the tess.v1.Admin service.
 type AdminHandler interface {
 	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
@@ -428,6 +482,8 @@ type AdminHandler interface {
 	RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error)
 	// NoteBackup records that a backup has just been saved and read back, for the alert on its age.
 	NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error)
+	// ListActs says who has changed what.
+	ListActs(context.Context, *ListActsRequest) (*ListActsResponse, error)
 }
 
 // NewAdminHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -497,6 +553,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("NoteBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminListActsHandler := connect.NewUnaryHandlerSimple(
+		AdminListActsProcedure,
+		svc.ListActs,
+		connect.WithSchema(adminMethods.ByName("ListActs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminGetDirectoryProcedure:
@@ -519,6 +581,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminRotateKeyHandler.ServeHTTP(w, r)
 		case AdminNoteBackupProcedure:
 			adminNoteBackupHandler.ServeHTTP(w, r)
+		case AdminListActsProcedure:
+			adminListActsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -566,6 +630,10 @@ func (UnimplementedAdminHandler) RotateKey(context.Context, *RotateKeyRequest) (
 
 func (UnimplementedAdminHandler) NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.NoteBackup is not implemented"))
+}
+
+func (UnimplementedAdminHandler) ListActs(context.Context, *ListActsRequest) (*ListActsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.ListActs is not implemented"))
 }
 
 // SecretsClient is a client for the tess.v1.Secrets service.

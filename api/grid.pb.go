@@ -72,7 +72,208 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{45, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{49, 0}
+}
+
+type RenewRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewRequest) Reset() {
+	*x = RenewRequest{}
+	mi := &file_api_grid_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewRequest) ProtoMessage() {}
+
+func (x *RenewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
+func (*RenewRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{0}
+}
+
+type ListActsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListActsRequest) Reset() {
+	*x = ListActsRequest{}
+	mi := &file_api_grid_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListActsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListActsRequest) ProtoMessage() {}
+
+func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListActsRequest.ProtoReflect.Descriptor instead.
+func (*ListActsRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListActsRequest) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+type ListActsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Acts          []*Act                 `protobuf:"bytes,1,rep,name=acts,proto3" json:"acts,omitempty"` // oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListActsResponse) Reset() {
+	*x = ListActsResponse{}
+	mi := &file_api_grid_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListActsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListActsResponse) ProtoMessage() {}
+
+func (x *ListActsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListActsResponse.ProtoReflect.Descriptor instead.
+func (*ListActsResponse) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListActsResponse) GetActs() []*Act {
+	if x != nil {
+		return x.Acts
+	}
+	return nil
+}
+
+// An Act is a change that an admin or a site has made.
+type Act struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AtMs          int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Role          Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=tess.v1.Role" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	TokenId       string                 `protobuf:"bytes,4,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	What          string                 `protobuf:"bytes,5,opt,name=what,proto3" json:"what,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Act) Reset() {
+	*x = Act{}
+	mi := &file_api_grid_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Act) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Act) ProtoMessage() {}
+
+func (x *Act) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Act.ProtoReflect.Descriptor instead.
+func (*Act) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Act) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Act) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+func (x *Act) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Act) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Act) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
 }
 
 type NoteBackupRequest struct {
@@ -83,7 +284,7 @@ type NoteBackupRequest struct {
 
 func (x *NoteBackupRequest) Reset() {
 	*x = NoteBackupRequest{}
-	mi := &file_api_grid_proto_msgTypes[0]
+	mi := &file_api_grid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +296,7 @@ func (x *NoteBackupRequest) String() string {
 func (*NoteBackupRequest) ProtoMessage() {}
 
 func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[0]
+	mi := &file_api_grid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +309,7 @@ func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
 func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{0}
+	return file_api_grid_proto_rawDescGZIP(), []int{4}
 }
 
 type NoteBackupResponse struct {
@@ -119,7 +320,7 @@ type NoteBackupResponse struct {
 
 func (x *NoteBackupResponse) Reset() {
 	*x = NoteBackupResponse{}
-	mi := &file_api_grid_proto_msgTypes[1]
+	mi := &file_api_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +332,7 @@ func (x *NoteBackupResponse) String() string {
 func (*NoteBackupResponse) ProtoMessage() {}
 
 func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[1]
+	mi := &file_api_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +345,7 @@ func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteBackupResponse.ProtoReflect.Descriptor instead.
 func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{1}
+	return file_api_grid_proto_rawDescGZIP(), []int{5}
 }
 
 type GetPathKeyRequest struct {
@@ -155,7 +356,7 @@ type GetPathKeyRequest struct {
 
 func (x *GetPathKeyRequest) Reset() {
 	*x = GetPathKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[2]
+	mi := &file_api_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +368,7 @@ func (x *GetPathKeyRequest) String() string {
 func (*GetPathKeyRequest) ProtoMessage() {}
 
 func (x *GetPathKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[2]
+	mi := &file_api_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +381,7 @@ func (x *GetPathKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPathKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetPathKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{2}
+	return file_api_grid_proto_rawDescGZIP(), []int{6}
 }
 
 type PathKey struct {
@@ -193,7 +394,7 @@ type PathKey struct {
 
 func (x *PathKey) Reset() {
 	*x = PathKey{}
-	mi := &file_api_grid_proto_msgTypes[3]
+	mi := &file_api_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +406,7 @@ func (x *PathKey) String() string {
 func (*PathKey) ProtoMessage() {}
 
 func (x *PathKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[3]
+	mi := &file_api_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +419,7 @@ func (x *PathKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
 func (*PathKey) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{3}
+	return file_api_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PathKey) GetSecret() []byte {
@@ -258,7 +459,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +471,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +484,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{4}
+	return file_api_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Directory) GetEpoch() uint64 {
@@ -400,7 +601,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +613,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +626,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{5}
+	return file_api_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetName() string {
@@ -502,7 +703,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +715,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +728,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{6}
+	return file_api_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Layout) GetRegions() []*Region {
@@ -603,7 +804,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +816,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +829,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{7}
+	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Region) GetName() string {
@@ -657,7 +858,7 @@ type SharedLink struct {
 
 func (x *SharedLink) Reset() {
 	*x = SharedLink{}
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +870,7 @@ func (x *SharedLink) String() string {
 func (*SharedLink) ProtoMessage() {}
 
 func (x *SharedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +883,7 @@ func (x *SharedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
 func (*SharedLink) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{8}
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SharedLink) GetName() string {
@@ -719,7 +920,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +932,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +945,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{9}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Budget) GetName() string {
@@ -786,7 +987,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +999,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +1012,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{10}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Site) GetName() string {
@@ -845,7 +1046,7 @@ type OriginLimit struct {
 
 func (x *OriginLimit) Reset() {
 	*x = OriginLimit{}
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +1058,7 @@ func (x *OriginLimit) String() string {
 func (*OriginLimit) ProtoMessage() {}
 
 func (x *OriginLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1071,7 @@ func (x *OriginLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginLimit.ProtoReflect.Descriptor instead.
 func (*OriginLimit) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{11}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OriginLimit) GetName() string {
@@ -898,7 +1099,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1111,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1124,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Group) GetName() string {
@@ -967,7 +1168,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1180,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1193,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Settings) GetLeaseS() float64 {
@@ -1096,7 +1297,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1309,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1322,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -1189,7 +1390,7 @@ type GetProviderRequest struct {
 
 func (x *GetProviderRequest) Reset() {
 	*x = GetProviderRequest{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1402,7 @@ func (x *GetProviderRequest) String() string {
 func (*GetProviderRequest) ProtoMessage() {}
 
 func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1415,7 @@ func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProviderRequest.ProtoReflect.Descriptor instead.
 func (*GetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetProviderRequest) GetKnowsBrokered() bool {
@@ -1232,7 +1433,7 @@ type BeginDeviceRequest struct {
 
 func (x *BeginDeviceRequest) Reset() {
 	*x = BeginDeviceRequest{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1445,7 @@ func (x *BeginDeviceRequest) String() string {
 func (*BeginDeviceRequest) ProtoMessage() {}
 
 func (x *BeginDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1458,7 @@ func (x *BeginDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDeviceRequest.ProtoReflect.Descriptor instead.
 func (*BeginDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 type DeviceCode struct {
@@ -1273,7 +1474,7 @@ type DeviceCode struct {
 
 func (x *DeviceCode) Reset() {
 	*x = DeviceCode{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1486,7 @@ func (x *DeviceCode) String() string {
 func (*DeviceCode) ProtoMessage() {}
 
 func (x *DeviceCode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1499,7 @@ func (x *DeviceCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceCode.ProtoReflect.Descriptor instead.
 func (*DeviceCode) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeviceCode) GetDeviceCode() string {
@@ -1345,7 +1546,7 @@ type PollDeviceRequest struct {
 
 func (x *PollDeviceRequest) Reset() {
 	*x = PollDeviceRequest{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1558,7 @@ func (x *PollDeviceRequest) String() string {
 func (*PollDeviceRequest) ProtoMessage() {}
 
 func (x *PollDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1571,7 @@ func (x *PollDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollDeviceRequest.ProtoReflect.Descriptor instead.
 func (*PollDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PollDeviceRequest) GetDeviceCode() string {
@@ -1390,7 +1591,7 @@ type PollDeviceResponse struct {
 
 func (x *PollDeviceResponse) Reset() {
 	*x = PollDeviceResponse{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1603,7 @@ func (x *PollDeviceResponse) String() string {
 func (*PollDeviceResponse) ProtoMessage() {}
 
 func (x *PollDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1616,7 @@ func (x *PollDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollDeviceResponse.ProtoReflect.Descriptor instead.
 func (*PollDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PollDeviceResponse) GetTokens() *ExchangeRequest {
@@ -1443,7 +1644,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1656,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1669,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExchangeRequest) GetIdToken() string {
@@ -1504,7 +1705,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1717,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1730,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Invitation) GetMatchmakers() []string {
@@ -1568,7 +1769,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1781,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1794,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Key) GetAudience() string {
@@ -1656,7 +1857,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1869,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1882,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JoinRequest) GetRole() Role {
@@ -1768,7 +1969,7 @@ type ServerFolder struct {
 
 func (x *ServerFolder) Reset() {
 	*x = ServerFolder{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1981,7 @@ func (x *ServerFolder) String() string {
 func (*ServerFolder) ProtoMessage() {}
 
 func (x *ServerFolder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1994,7 @@ func (x *ServerFolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFolder.ProtoReflect.Descriptor instead.
 func (*ServerFolder) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServerFolder) GetPath() []byte {
@@ -1845,7 +2046,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2058,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2071,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Grant) GetRole() Role {
@@ -1929,7 +2130,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2142,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2155,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -2022,7 +2223,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2235,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2248,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -2208,7 +2409,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2421,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2434,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -2267,7 +2468,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2480,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2493,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchResponse) GetProves() bool {
@@ -2320,7 +2521,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2533,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2546,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -2381,7 +2582,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2594,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2607,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -2445,7 +2646,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2658,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2671,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{32}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 type ApplyRequest struct {
@@ -2483,7 +2684,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2696,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2709,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{33}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -2534,7 +2735,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2747,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2760,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34}
+	return file_api_grid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -2585,7 +2786,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2798,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2811,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35}
+	return file_api_grid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -2679,7 +2880,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2892,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2905,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36}
+	return file_api_grid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -2729,7 +2930,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2942,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2955,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{37}
+	return file_api_grid_proto_rawDescGZIP(), []int{41}
 }
 
 type ListTokensResponse struct {
@@ -2767,7 +2968,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2980,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2993,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{38}
+	return file_api_grid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListTokensResponse) GetTokens() []*IssuedToken {
@@ -2816,14 +3017,15 @@ type IssuedToken struct {
 	IssuedMs      int64                  `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
 	IssuedBy      string                 `protobuf:"bytes,3,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
 	KeyId         uint32                 `protobuf:"varint,4,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"` // valid, expired, revoked, or retired with its key
+	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`                           // valid, expired, revoked, or retired with its key
+	RenewedMs     int64                  `protobuf:"varint,6,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"` // of a site's: when a holder last traded it for one under key_id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3037,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3050,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{39}
+	return file_api_grid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *IssuedToken) GetClaims() *Claims {
@@ -2886,6 +3088,13 @@ func (x *IssuedToken) GetState() string {
 	return ""
 }
 
+func (x *IssuedToken) GetRenewedMs() int64 {
+	if x != nil {
+		return x.RenewedMs
+	}
+	return 0
+}
+
 // Person ties a user's name to one account at one login provider.
 type Person struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2901,7 +3110,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3122,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3135,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{40}
+	return file_api_grid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Person) GetName() string {
@@ -2981,7 +3190,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3202,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3215,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{41}
+	return file_api_grid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DrainSiteRequest) GetName() string {
@@ -3031,7 +3240,7 @@ type DrainSiteResponse struct {
 
 func (x *DrainSiteResponse) Reset() {
 	*x = DrainSiteResponse{}
-	mi := &file_api_grid_proto_msgTypes[42]
+	mi := &file_api_grid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3252,7 @@ func (x *DrainSiteResponse) String() string {
 func (*DrainSiteResponse) ProtoMessage() {}
 
 func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[42]
+	mi := &file_api_grid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3265,7 @@ func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
 func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{42}
+	return file_api_grid_proto_rawDescGZIP(), []int{46}
 }
 
 type RevokeRequest struct {
@@ -3073,7 +3282,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[43]
+	mi := &file_api_grid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3294,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[43]
+	mi := &file_api_grid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3307,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{43}
+	return file_api_grid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -3165,7 +3374,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[44]
+	mi := &file_api_grid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3386,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[44]
+	mi := &file_api_grid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3399,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{44}
+	return file_api_grid_proto_rawDescGZIP(), []int{48}
 }
 
 type SetNodeStateRequest struct {
@@ -3203,7 +3412,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[45]
+	mi := &file_api_grid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3424,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[45]
+	mi := &file_api_grid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3437,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{45}
+	return file_api_grid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -3253,7 +3462,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[46]
+	mi := &file_api_grid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3474,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[46]
+	mi := &file_api_grid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3487,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{46}
+	return file_api_grid_proto_rawDescGZIP(), []int{50}
 }
 
 type RotateKeyRequest struct {
@@ -3292,7 +3501,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[47]
+	mi := &file_api_grid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3513,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[47]
+	mi := &file_api_grid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3526,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{47}
+	return file_api_grid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -3351,7 +3560,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[48]
+	mi := &file_api_grid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3572,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[48]
+	mi := &file_api_grid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3585,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{48}
+	return file_api_grid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RotateKeyResponse) GetShutOut() bool {
@@ -3405,7 +3614,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_api_grid_proto_msgTypes[49]
+	mi := &file_api_grid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3626,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[49]
+	mi := &file_api_grid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3639,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{49}
+	return file_api_grid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Withdrawal) GetShare() uint64 {
@@ -3458,7 +3667,18 @@ var File_api_grid_proto protoreflect.FileDescriptor
 
 const file_api_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x13\n" +
+	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x0e\n" +
+	"\fRenewRequest\"*\n" +
+	"\x0fListActsRequest\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\"4\n" +
+	"\x10ListActsResponse\x12 \n" +
+	"\x04acts\x18\x01 \x03(\v2\f.tess.v1.ActR\x04acts\"\x80\x01\n" +
+	"\x03Act\x12\x13\n" +
+	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12!\n" +
+	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x19\n" +
+	"\btoken_id\x18\x04 \x01(\tR\atokenId\x12\x12\n" +
+	"\x04what\x18\x05 \x01(\tR\x04what\"\x13\n" +
 	"\x11NoteBackupRequest\"\x14\n" +
 	"\x12NoteBackupResponse\"\x13\n" +
 	"\x11GetPathKeyRequest\">\n" +
@@ -3699,13 +3919,15 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x11ListTokensRequest\"k\n" +
 	"\x12ListTokensResponse\x12,\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x14.tess.v1.IssuedTokenR\x06tokens\x12'\n" +
-	"\x06people\x18\x02 \x03(\v2\x0f.tess.v1.PersonR\x06people\"\x9d\x01\n" +
+	"\x06people\x18\x02 \x03(\v2\x0f.tess.v1.PersonR\x06people\"\xbc\x01\n" +
 	"\vIssuedToken\x12'\n" +
 	"\x06claims\x18\x01 \x01(\v2\x0f.tess.v1.ClaimsR\x06claims\x12\x1b\n" +
 	"\tissued_ms\x18\x02 \x01(\x03R\bissuedMs\x12\x1b\n" +
 	"\tissued_by\x18\x03 \x01(\tR\bissuedBy\x12\x15\n" +
 	"\x06key_id\x18\x04 \x01(\rR\x05keyId\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\tR\x05state\"\x9d\x01\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1d\n" +
+	"\n" +
+	"renewed_ms\x18\x06 \x01(\x03R\trenewedMs\"\x9d\x01\n" +
 	"\x06Person\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
@@ -3744,11 +3966,12 @@ const file_api_grid_proto_rawDesc = "" +
 	"Withdrawal\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs2\xa4\x01\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs2\xe1\x01\n" +
 	"\x04Grid\x12,\n" +
 	"\x04Join\x12\x14.tess.v1.JoinRequest\x1a\x0e.tess.v1.Grant\x126\n" +
 	"\x05Watch\x12\x15.tess.v1.WatchRequest\x1a\x16.tess.v1.WatchResponse\x126\n" +
-	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse2\x90\x05\n" +
+	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse\x12;\n" +
+	"\x05Renew\x12\x15.tess.v1.RenewRequest\x1a\x1b.tess.v1.IssueTokenResponse2\xd1\x05\n" +
 	"\x05Admin\x12@\n" +
 	"\fGetDirectory\x12\x1c.tess.v1.GetDirectoryRequest\x1a\x12.tess.v1.Directory\x126\n" +
 	"\x05Apply\x12\x15.tess.v1.ApplyRequest\x1a\x16.tess.v1.ApplyResponse\x12E\n" +
@@ -3762,7 +3985,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fSetNodeState\x12\x1c.tess.v1.SetNodeStateRequest\x1a\x1d.tess.v1.SetNodeStateResponse\x12B\n" +
 	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponse\x12E\n" +
 	"\n" +
-	"NoteBackup\x12\x1a.tess.v1.NoteBackupRequest\x1a\x1b.tess.v1.NoteBackupResponse2E\n" +
+	"NoteBackup\x12\x1a.tess.v1.NoteBackupRequest\x1a\x1b.tess.v1.NoteBackupResponse\x12?\n" +
+	"\bListActs\x12\x18.tess.v1.ListActsRequest\x1a\x19.tess.v1.ListActsResponse2E\n" +
 	"\aSecrets\x12:\n" +
 	"\n" +
 	"GetPathKey\x12\x1a.tess.v1.GetPathKeyRequest\x1a\x10.tess.v1.PathKey2\x91\x02\n" +
@@ -3786,138 +4010,148 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
-	(*NoteBackupRequest)(nil),      // 1: tess.v1.NoteBackupRequest
-	(*NoteBackupResponse)(nil),     // 2: tess.v1.NoteBackupResponse
-	(*GetPathKeyRequest)(nil),      // 3: tess.v1.GetPathKeyRequest
-	(*PathKey)(nil),                // 4: tess.v1.PathKey
-	(*Directory)(nil),              // 5: tess.v1.Directory
-	(*Node)(nil),                   // 6: tess.v1.Node
-	(*Layout)(nil),                 // 7: tess.v1.Layout
-	(*Region)(nil),                 // 8: tess.v1.Region
-	(*SharedLink)(nil),             // 9: tess.v1.SharedLink
-	(*Budget)(nil),                 // 10: tess.v1.Budget
-	(*Site)(nil),                   // 11: tess.v1.Site
-	(*OriginLimit)(nil),            // 12: tess.v1.OriginLimit
-	(*Group)(nil),                  // 13: tess.v1.Group
-	(*Settings)(nil),               // 14: tess.v1.Settings
-	(*Provider)(nil),               // 15: tess.v1.Provider
-	(*GetProviderRequest)(nil),     // 16: tess.v1.GetProviderRequest
-	(*BeginDeviceRequest)(nil),     // 17: tess.v1.BeginDeviceRequest
-	(*DeviceCode)(nil),             // 18: tess.v1.DeviceCode
-	(*PollDeviceRequest)(nil),      // 19: tess.v1.PollDeviceRequest
-	(*PollDeviceResponse)(nil),     // 20: tess.v1.PollDeviceResponse
-	(*ExchangeRequest)(nil),        // 21: tess.v1.ExchangeRequest
-	(*Invitation)(nil),             // 22: tess.v1.Invitation
-	(*Key)(nil),                    // 23: tess.v1.Key
-	(*JoinRequest)(nil),            // 24: tess.v1.JoinRequest
-	(*ServerFolder)(nil),           // 25: tess.v1.ServerFolder
-	(*Grant)(nil),                  // 26: tess.v1.Grant
-	(*Identity)(nil),               // 27: tess.v1.Identity
-	(*NodeStatus)(nil),             // 28: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 29: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 30: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 31: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 32: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 33: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 34: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 35: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 36: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 37: tess.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),      // 38: tess.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 39: tess.v1.ListTokensResponse
-	(*IssuedToken)(nil),            // 40: tess.v1.IssuedToken
-	(*Person)(nil),                 // 41: tess.v1.Person
-	(*DrainSiteRequest)(nil),       // 42: tess.v1.DrainSiteRequest
-	(*DrainSiteResponse)(nil),      // 43: tess.v1.DrainSiteResponse
-	(*RevokeRequest)(nil),          // 44: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 45: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 46: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 47: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 48: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 49: tess.v1.RotateKeyResponse
-	(*Withdrawal)(nil),             // 50: tess.v1.Withdrawal
-	nil,                            // 51: tess.v1.NodeStatus.SavesRestOnEntry
-	(*Destination)(nil),            // 52: tess.v1.Destination
-	(Role)(0),                      // 53: tess.v1.Role
-	(*Claims)(nil),                 // 54: tess.v1.Claims
+	(*RenewRequest)(nil),           // 1: tess.v1.RenewRequest
+	(*ListActsRequest)(nil),        // 2: tess.v1.ListActsRequest
+	(*ListActsResponse)(nil),       // 3: tess.v1.ListActsResponse
+	(*Act)(nil),                    // 4: tess.v1.Act
+	(*NoteBackupRequest)(nil),      // 5: tess.v1.NoteBackupRequest
+	(*NoteBackupResponse)(nil),     // 6: tess.v1.NoteBackupResponse
+	(*GetPathKeyRequest)(nil),      // 7: tess.v1.GetPathKeyRequest
+	(*PathKey)(nil),                // 8: tess.v1.PathKey
+	(*Directory)(nil),              // 9: tess.v1.Directory
+	(*Node)(nil),                   // 10: tess.v1.Node
+	(*Layout)(nil),                 // 11: tess.v1.Layout
+	(*Region)(nil),                 // 12: tess.v1.Region
+	(*SharedLink)(nil),             // 13: tess.v1.SharedLink
+	(*Budget)(nil),                 // 14: tess.v1.Budget
+	(*Site)(nil),                   // 15: tess.v1.Site
+	(*OriginLimit)(nil),            // 16: tess.v1.OriginLimit
+	(*Group)(nil),                  // 17: tess.v1.Group
+	(*Settings)(nil),               // 18: tess.v1.Settings
+	(*Provider)(nil),               // 19: tess.v1.Provider
+	(*GetProviderRequest)(nil),     // 20: tess.v1.GetProviderRequest
+	(*BeginDeviceRequest)(nil),     // 21: tess.v1.BeginDeviceRequest
+	(*DeviceCode)(nil),             // 22: tess.v1.DeviceCode
+	(*PollDeviceRequest)(nil),      // 23: tess.v1.PollDeviceRequest
+	(*PollDeviceResponse)(nil),     // 24: tess.v1.PollDeviceResponse
+	(*ExchangeRequest)(nil),        // 25: tess.v1.ExchangeRequest
+	(*Invitation)(nil),             // 26: tess.v1.Invitation
+	(*Key)(nil),                    // 27: tess.v1.Key
+	(*JoinRequest)(nil),            // 28: tess.v1.JoinRequest
+	(*ServerFolder)(nil),           // 29: tess.v1.ServerFolder
+	(*Grant)(nil),                  // 30: tess.v1.Grant
+	(*Identity)(nil),               // 31: tess.v1.Identity
+	(*NodeStatus)(nil),             // 32: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 33: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 34: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 35: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 36: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 37: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 38: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 39: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 40: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 41: tess.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),      // 42: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 43: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 44: tess.v1.IssuedToken
+	(*Person)(nil),                 // 45: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 46: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 47: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 48: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 49: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 50: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 51: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 52: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 53: tess.v1.RotateKeyResponse
+	(*Withdrawal)(nil),             // 54: tess.v1.Withdrawal
+	nil,                            // 55: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 56: tess.v1.Role
+	(*Destination)(nil),            // 57: tess.v1.Destination
+	(*Claims)(nil),                 // 58: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
-	6,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
-	7,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	50, // 2: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
-	52, // 3: tess.v1.Directory.former_destinations:type_name -> tess.v1.Destination
-	53, // 4: tess.v1.Node.role:type_name -> tess.v1.Role
-	8,  // 5: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	11, // 6: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	12, // 7: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	13, // 8: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	14, // 9: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	15, // 10: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	9,  // 11: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
-	10, // 12: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
-	52, // 13: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	21, // 14: tess.v1.PollDeviceResponse.tokens:type_name -> tess.v1.ExchangeRequest
-	53, // 15: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	5,  // 16: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	25, // 17: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
-	53, // 18: tess.v1.Grant.role:type_name -> tess.v1.Role
-	23, // 19: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	5,  // 20: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	26, // 21: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	51, // 22: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	28, // 23: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	5,  // 24: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	5,  // 25: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	7,  // 26: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	53, // 27: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	40, // 28: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	41, // 29: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	54, // 30: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 31: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	24, // 32: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	29, // 33: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	31, // 34: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	33, // 35: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	34, // 36: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	36, // 37: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	38, // 38: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	41, // 39: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	42, // 40: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	44, // 41: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	46, // 42: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	48, // 43: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	1,  // 44: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
-	3,  // 45: tess.v1.Secrets.GetPathKey:input_type -> tess.v1.GetPathKeyRequest
-	16, // 46: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	17, // 47: tess.v1.Login.BeginDevice:input_type -> tess.v1.BeginDeviceRequest
-	19, // 48: tess.v1.Login.PollDevice:input_type -> tess.v1.PollDeviceRequest
-	21, // 49: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	26, // 50: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	30, // 51: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	32, // 52: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	5,  // 53: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	35, // 54: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	37, // 55: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	39, // 56: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	41, // 57: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	43, // 58: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	45, // 59: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	47, // 60: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	49, // 61: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	2,  // 62: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
-	4,  // 63: tess.v1.Secrets.GetPathKey:output_type -> tess.v1.PathKey
-	15, // 64: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	18, // 65: tess.v1.Login.BeginDevice:output_type -> tess.v1.DeviceCode
-	20, // 66: tess.v1.Login.PollDevice:output_type -> tess.v1.PollDeviceResponse
-	37, // 67: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	50, // [50:68] is the sub-list for method output_type
-	32, // [32:50] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	4,  // 0: tess.v1.ListActsResponse.acts:type_name -> tess.v1.Act
+	56, // 1: tess.v1.Act.role:type_name -> tess.v1.Role
+	10, // 2: tess.v1.Directory.nodes:type_name -> tess.v1.Node
+	11, // 3: tess.v1.Directory.layout:type_name -> tess.v1.Layout
+	54, // 4: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
+	57, // 5: tess.v1.Directory.former_destinations:type_name -> tess.v1.Destination
+	56, // 6: tess.v1.Node.role:type_name -> tess.v1.Role
+	12, // 7: tess.v1.Layout.regions:type_name -> tess.v1.Region
+	15, // 8: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	16, // 9: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	17, // 10: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	18, // 11: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	19, // 12: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	13, // 13: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
+	14, // 14: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
+	57, // 15: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	25, // 16: tess.v1.PollDeviceResponse.tokens:type_name -> tess.v1.ExchangeRequest
+	56, // 17: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	9,  // 18: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	29, // 19: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
+	56, // 20: tess.v1.Grant.role:type_name -> tess.v1.Role
+	27, // 21: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	9,  // 22: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	30, // 23: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	55, // 24: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	32, // 25: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	9,  // 26: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	9,  // 27: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	11, // 28: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	56, // 29: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	44, // 30: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	45, // 31: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	58, // 32: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 33: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	28, // 34: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	33, // 35: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	35, // 36: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	1,  // 37: tess.v1.Grid.Renew:input_type -> tess.v1.RenewRequest
+	37, // 38: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	38, // 39: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	40, // 40: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	42, // 41: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	45, // 42: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	46, // 43: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	48, // 44: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	50, // 45: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	52, // 46: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	5,  // 47: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
+	2,  // 48: tess.v1.Admin.ListActs:input_type -> tess.v1.ListActsRequest
+	7,  // 49: tess.v1.Secrets.GetPathKey:input_type -> tess.v1.GetPathKeyRequest
+	20, // 50: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	21, // 51: tess.v1.Login.BeginDevice:input_type -> tess.v1.BeginDeviceRequest
+	23, // 52: tess.v1.Login.PollDevice:input_type -> tess.v1.PollDeviceRequest
+	25, // 53: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	30, // 54: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	34, // 55: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	36, // 56: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	41, // 57: tess.v1.Grid.Renew:output_type -> tess.v1.IssueTokenResponse
+	9,  // 58: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	39, // 59: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	41, // 60: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	43, // 61: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	45, // 62: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	47, // 63: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	49, // 64: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	51, // 65: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	53, // 66: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	6,  // 67: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
+	3,  // 68: tess.v1.Admin.ListActs:output_type -> tess.v1.ListActsResponse
+	8,  // 69: tess.v1.Secrets.GetPathKey:output_type -> tess.v1.PathKey
+	19, // 70: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	22, // 71: tess.v1.Login.BeginDevice:output_type -> tess.v1.DeviceCode
+	24, // 72: tess.v1.Login.PollDevice:output_type -> tess.v1.PollDeviceResponse
+	41, // 73: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	54, // [54:74] is the sub-list for method output_type
+	34, // [34:54] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -3927,8 +4161,8 @@ func file_api_grid_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
-	file_api_grid_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_grid_proto_msgTypes[43].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_grid_proto_msgTypes[47].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -3939,7 +4173,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -495,6 +495,7 @@ type SyncRequest struct {
 	FindsSlow      []string               `protobuf:"bytes,41,rep,name=finds_slow,json=findsSlow,proto3" json:"finds_slow,omitempty"`           // as in NodeStatus
 	Lessons        []*Lesson              `protobuf:"bytes,80,rep,name=lessons,proto3" json:"lessons,omitempty"`                                // repeated for as long as their attempts are listed
 	Local          *Local                 `protobuf:"bytes,47,opt,name=local,proto3" json:"local,omitempty"`                                    // goes no further than the relay
+	OldestKey      uint32                 `protobuf:"varint,546,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`         // that the capabilities of its attempts need; 0 if it has none
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -653,6 +654,13 @@ func (x *SyncRequest) GetLocal() *Local {
 		return x.Local
 	}
 	return nil
+}
+
+func (x *SyncRequest) GetOldestKey() uint32 {
+	if x != nil {
+		return x.OldestKey
+	}
+	return 0
 }
 
 // Local is what a pilot asks of the relay itself.
@@ -3798,7 +3806,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"keep_bytes\x18\x86\x04 \x01(\x03R\tkeepBytes\x12\x1f\n" +
 	"\bper_hour\x18\xd6\x03 \x01(\x01H\x00R\aperHour\x88\x01\x01B\v\n" +
-	"\t_per_hour\"\x85\x05\n" +
+	"\t_per_hour\"\xa5\x05\n" +
 	"\vSyncRequest\x12\x1c\n" +
 	"\tto_centre\x18\xae\x03 \x01(\bR\btoCentre\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -3820,7 +3828,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"finds_slow\x18) \x03(\tR\tfindsSlow\x12)\n" +
 	"\alessons\x18P \x03(\v2\x0f.tess.v1.LessonR\alessons\x12$\n" +
-	"\x05local\x18/ \x01(\v2\x0e.tess.v1.LocalR\x05localB\x0e\n" +
+	"\x05local\x18/ \x01(\v2\x0e.tess.v1.LocalR\x05local\x12\x1e\n" +
+	"\n" +
+	"oldest_key\x18\xa2\x04 \x01(\rR\toldestKeyB\x0e\n" +
 	"\f_time_left_s\"\x8e\x01\n" +
 	"\x05Local\x12-\n" +
 	"\tentrusted\x18\x01 \x03(\v2\x0f.tess.v1.ReportR\tentrusted\x12\x18\n" +

@@ -18,7 +18,7 @@ import (
 func newAdminCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "admin", Short: "Make a grid, and change its layout, servers and credentials"}
 	cmd.AddCommand(newInitCommand(), newApplyCommand(), newLayoutCommand(), newTokenCommand(), newConfigCommand(), newNodeCommand(), newKeyCommand())
-	cmd.AddCommand(newSiteCommand(), newReleaseCommand(), newLinkCommand(), newForgetCommand(), newVerifyCommand())
+	cmd.AddCommand(newSiteCommand(), newReleaseCommand(), newLinkCommand(), newForgetCommand(), newVerifyCommand(), newAdminLogCommand())
 	cmd.AddCommand(newBanCommands()...)
 	cmd.AddCommand(newRecoveryCommands()...)
 	return cmd

@@ -66,7 +66,7 @@ func newTokenListCommand() *cobra.Command {
 				return printJSON(cmd.OutOrStdout(), list)
 			}
 			out := newTable(cmd.OutOrStdout())
-			out.row("ID", "ROLE", "NAME", "GROUPS", "ISSUED", "BY", "EXPIRES", "STATE")
+			out.row("ID", "ROLE", "NAME", "GROUPS", "ISSUED", "BY", "EXPIRES", "KEY", "STATE")
 			for _, t := range list.GetTokens() {
 				claims, role := t.GetClaims(), t.GetClaims().GetRole().Word()
 				if claims.GetHolder() == api.Claims_HOLDER_ROBOT {
@@ -76,7 +76,7 @@ func newTokenListCommand() *cobra.Command {
 					role += " for " + claims.GetOnlyUser()
 				}
 				out.row(claims.GetId(), role, claims.GetName(), strings.Join(claims.GetGroups(), " "),
-					humanTime(t.GetIssuedMs()), t.GetIssuedBy(), cmp.Or(humanTime(claims.GetExpiresMs()), "never"), t.GetState())
+					humanTime(t.GetIssuedMs()), t.GetIssuedBy(), cmp.Or(humanTime(claims.GetExpiresMs()), "never"), t.GetKeyId(), t.GetState())
 			}
 			for i, p := range list.GetPeople() {
 				if i == 0 {
@@ -198,11 +198,11 @@ func newKeyCommand() *cobra.Command {
 		cmd.AddCommand(step)
 		return step
 	}
-	add("rotate", "Sign with a new key, and have every server renew its certificate; older tokens stay good", false,
-		"Issue new tokens to admins, users and sites, restart pilots and factories with them, let running jobs end, then run `tess admin key retire`.")
+	add("rotate", "Sign with a new key, and have servers and sites renew their tokens; older tokens stay good", false,
+		"Servers and living sites renew their own tokens. Issue new ones to the others that `tess admin token list` shows with an older key, then run `tess admin key retire`.")
 	flags := add("retire", "Refuse everything that was signed with an older key", true, "").Flags()
-	flags.BoolVar(&backups, "backups", false, "also shut out the backups from before the rotation, as when one was stolen; take a new one first")
-	flags.BoolVar(&force, "force", false, "do not wait for the jobs that need an older key, as when it was stolen")
+	flags.BoolVar(&backups, "backups", false, "also shut out the backups from before the rotation, as when one was stolen, and revoke the sites' renewed tokens; take a new one first")
+	flags.BoolVar(&force, "force", false, "do not wait for the jobs, pilots, factories and gateways that need an older key, as when it was stolen")
 	return cmd
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/logs"
 	"example.org/tess/internal/site/gateway"
+	"example.org/tess/internal/site/sitetoken"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -32,7 +33,7 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return gateway.Serve(cmd.Context(), listener, invitation, proxy, logs.New(cmd.ErrOrStderr()))
+			return gateway.Serve(cmd.Context(), listener, sitetoken.Joined(invitation, join), proxy, logs.New(cmd.ErrOrStderr()))
 		},
 	}
 	f := cmd.Flags()

@@ -55,7 +55,7 @@ func TestMatchmakersElectALeaderWithOneThatMissedARetirement(t *testing.T) {
 		absent = members[1]
 	}
 	g.Kill(absent)
-	g.Run("admin", "key", "retire")
+	g.Run("admin", "key", "retire", "--force") // without waiting for the pilot to renew
 	for _, name := range members {
 		if name != absent {
 			g.Eventually(name+" drops the old key", func() bool { return len(node.SavedDirectory(g.Process(name).Dir).GetKeyIds()) == 1 })

@@ -75,6 +75,7 @@ func TestKeysAreRotatedAndRetiredUnderLoad(t *testing.T) {
 	across := g.Run("submit", "--", "sh", "-c", `until [ -e "$0" ]; do sleep 0.05; done; echo done`, flag)
 	g.Eventually("the long job runs", func() bool { return strings.Contains(g.Run("jobs", across), "running") })
 
+	keepFromRenewing(g)
 	g.Run("admin", "key", "rotate")
 	if _, stderr, code := g.Try("admin", "key", "retire"); code != 1 || !strings.Contains(stderr, "your own token") {
 		t.Fatalf("an admin locked themselves out: exit code %d: %s", code, stderr)

@@ -40,6 +40,8 @@ type factory struct {
 	known    map[string]bool  // its pilots that were heard then
 	recent   []berth          // of the last of them that were new, oldest first
 	quiet    int              // offers since the last
+	token    string           // its id
+	key      uint32           // the oldest that it or its coming pilots need
 	stake
 }
 
@@ -66,6 +68,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		resp := r.sites.pilotStates(at, req.GetFactory())
 		resp.Matchmakers = api.Addresses(r.dir.Servers(api.Role_ROLE_MATCHMAKER, ""))
 		f := &factory{left: map[string]int64{}, until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
+		f.token, f.key, resp.NewestKey = auth.Caller(ctx).GetId(), auth.OlderKey(auth.Caller(ctx).GetKeyId(), req.GetOldestKey()), r.dir.NewestKey()
 		f.noteHosts(at, req.GetFactory())
 		at.factories[req.GetFactory()] = f
 		delete(at.silent, req.GetFactory())

@@ -109,6 +109,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept,
 		Secret: func() []byte { return m.registry.State().GetCaKey() }})
 	dispatcher.Mount(handle)
+	members.OldKeyUsers, members.Logger = dispatcher.OldKeyUsers, n.Log
 	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })
 	large := func() bool { return dispatcher.Attempts() >= manyAttempts }
 	go garbage.Unhurry(ctx, large)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,6 +41,7 @@ func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyR
 		}
 		next.Directory.FormerDestinations = formerDestinations(before, next.Directory)
 		resp.Changes = describeChanges(before.Layout, next.Directory.Layout)
+		next.Act = actOf(ctx, "apply: %s", strings.Join(resp.Changes, "; "))
 		return s.keepsOnlyCopies(before, next.Directory, "")
 	})
 	return resp, err
@@ -72,7 +74,7 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	claims, err := auth.Peek(resp.Token)
 	if err == nil {
 		issued := &api.IssuedToken{Claims: claims, IssuedBy: auth.Caller(ctx).GetName(), KeyId: auth.KeyID(resp.Token)}
-		err = s.logCredential(ctx, &Credential{Token: issued})
+		err = s.logCredential(ctx, &Credential{Token: issued, Act: actOf(ctx, "token issue %s", describeToken(claims))})
 	}
 	return resp, err
 }
@@ -81,6 +83,7 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*api.DrainSiteResponse, error) {
 	_, err := s.change(ctx, func(s *State) error {
 		d := s.Directory
+		s.Act = actOf(ctx, "site %s %s", map[bool]string{false: "drain", true: "resume"}[req.Resume], req.Name)
 		switch {
 		case req.Resume && slices.Contains(d.DrainingSites, req.Name):
 			d.DrainingSites = slices.DeleteFunc(d.DrainingSites, func(name string) bool { return name == req.Name })
@@ -149,6 +152,7 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 		if target.Role == api.Role_ROLE_MATCHMAKER && req.State == api.SetNodeStateRequest_STATE_DRAINING && staying(next.Directory, target) == 0 {
 			return errors.New("one matchmaker must be left to lead; add or resume another first")
 		}
+		next.Act = actOf(ctx, "node %s %s", nodeVerb(req.State), req.Name)
 		if removing {
 			next.remove(req.Name)
 			return s.revokeSpares(next, target)
@@ -181,35 +185,4 @@ func (s *Service) storeMayLeave(asked, d *api.Directory, target *api.Node, remov
 		}
 	}
 	return nil
-}
-
-// RotateKey implements api.AdminHandler.
-func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*api.RotateKeyResponse, error) {
-	state, err := s.change(ctx, func(next *State) error {
-		if !req.Retire {
-			next.rotate(requestID(ctx), s.log.Now())
-			return nil
-		}
-		if req.Backups {
-			if err := next.shutOutBackups(); err != nil {
-				return err
-			}
-		}
-		for _, n := range s.Nodes() {
-			if n.Status.GetKeyId() != next.Directory.KeyIds[0] {
-				return fmt.Errorf("%s has not taken the new key; start it, mend its disk or remove it first", n.Node.Name)
-			}
-		}
-		if len(next.Masters) > 1 && !req.Force {
-			if err := s.checkOldKeysUnused(next); err != nil {
-				return err
-			}
-		}
-		next.retireOldKeys()
-		if req.Force && s.allProve() {
-			next.Directory.ProofsOnly = true
-		}
-		return nil
-	})
-	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds(), ShutOut: req.Retire && req.Backups}, err
 }

@@ -14,7 +14,7 @@ import (
 // NoteBackup implements api.AdminHandler.
 func (s *Service) NoteBackup(ctx context.Context, _ *api.NoteBackupRequest) (_ *api.NoteBackupResponse, err error) {
 	_, err = s.change(ctx, func(next *State) error {
-		next.BackedUpMs = s.log.Now().UnixMilli()
+		next.BackedUpMs, next.Act = s.log.Now().UnixMilli(), actOf(ctx, "backup")
 		if next.Directory.GetProofsOnly() {
 			next.BackedUpKey = next.Directory.KeyIds[0]
 		}

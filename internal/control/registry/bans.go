@@ -30,12 +30,15 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 				}
 			}
 			next.revoke(id)
+			next.Act = actOf(ctx, "token revoke %s", id)
 			return s.checkAnAdminRemains(next, auth.Caller(ctx))
 		case *api.RevokeRequest_Ban:
+			next.Act = actOf(ctx, "ban %s", what.Ban)
 			return s.ban(next, what.Ban, auth.Caller(ctx))
 		case *api.RevokeRequest_Unban:
 			names, err := s.namesOf(what.Unban)
 			next.setBanned(names, false)
+			next.Act = actOf(ctx, "unban %s", what.Unban)
 			return err
 		default:
 			return errors.New("name a token or a user")

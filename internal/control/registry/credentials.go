@@ -27,6 +27,8 @@ type Credentials struct{}
 func tokenKeys() record.Key  { return record.Key{CredentialsTag, 't'} } // + name + id: IssuedToken
 func personKeys() record.Key { return record.Key{CredentialsTag, 'p'} } // + name: Person
 
+func tokenKey(c *api.Claims) record.Key { return tokenKeys().Text(c.GetName()).Text(c.GetId()) }
+
 var errNameTaken = errors.New("another account has the name")
 
 // Restore implements replica.Machine.
@@ -40,10 +42,21 @@ func (Credentials) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error
 	}
 	tx := record.Txn{Batch: b}
 	if t := c.GetToken(); t != nil {
+		if !tx.Get(tokenKey(t.GetClaims()), new(api.IssuedToken)) { // or the request is a repeat
+			keepAct(&tx, now, c.GetAct())
+		}
 		t.IssuedMs = now.UnixMilli()
-		tx.Put(tokenKeys().Text(t.GetClaims().GetName()).Text(t.GetClaims().GetId()), t)
+		tx.Put(tokenKey(t.GetClaims()), t)
 		return nil, tx.Err()
 	}
+	if t := c.GetRenewed(); t != nil {
+		key := t.GetKeyId()
+		tx.Get(tokenKey(t.GetClaims()), t)
+		t.KeyId, t.RenewedMs = max(t.GetKeyId(), key), now.UnixMilli()
+		tx.Put(tokenKey(t.GetClaims()), t)
+		return nil, tx.Err()
+	}
+	keepAct(&tx, now, c.GetAct())
 	p, holder := cmp.Or(c.GetClaim(), c.GetLink()), &api.Person{}
 	if c.GetLink() == nil && tx.Get(personKeys().Text(p.GetName()), holder) && !proto.Equal(p, holder) {
 		return errNameTaken, tx.Err()
@@ -56,6 +69,10 @@ func (Credentials) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error
 }
 
 func (s *Service) logCredential(ctx context.Context, c *Credential) error {
+	act := c.Act
+	if !s.Known(queue.Ruled) {
+		c.Act = nil
+	}
 	cmd, err := proto.Marshal(c)
 	if err != nil {
 		return err
@@ -64,6 +81,7 @@ func (s *Service) logCredential(ctx context.Context, c *Credential) error {
 	if err != nil {
 		return unavailable(err)
 	}
+	s.announce(act)
 	refusal, _ := result.(error)
 	return refusal
 }
@@ -120,7 +138,7 @@ func (s *Service) checkNotSuperseded(state *State, c *api.Claims, address string
 	}
 	own, present := new(api.IssuedToken), new(api.IssuedToken) // one that is not listed is from before the list
 	return s.log.View(func(r pebble.Reader) error {
-		_, err := record.Get(r, tokenKeys().Text(c.GetName()).Text(c.GetId()), own)
+		_, err := record.Get(r, tokenKey(c), own)
 		if err == nil {
 			_, err = record.Get(r, tokenKeys().Text(c.GetName()).Text(state.NodeTokens[c.GetName()]), present)
 		}
@@ -167,7 +185,7 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 	if err := s.dispossess(ctx, req); err != nil { // first, so that a link that is cut short can be repeated
 		return nil, err
 	}
-	return req, s.logCredential(ctx, &Credential{Link: req})
+	return req, s.logCredential(ctx, &Credential{Link: req, Act: actOf(ctx, "link %s to the account %s", req.Name, req.Subject)})
 }
 
 // claimName lets a person have a name that is theirs already, or that nobody has used. Tasks, outputs and

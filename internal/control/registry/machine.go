@@ -69,7 +69,7 @@ func (m *Machine) Restore(r pebble.Reader) error {
 }
 
 // Apply implements replica.Machine. The result is nil or an error.
-func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
+func (m *Machine) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	next, err := decode(cmd)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,10 @@ func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
 		return errRaced, nil
 	}
 	m.publish(next)
-	return nil, b.Set([]byte(stateKey), cmd, nil)
+	tx := record.Txn{Batch: b}
+	tx.Set(record.Key(stateKey), cmd)
+	keepAct(&tx, now, next.Act)
+	return nil, tx.Err()
 }
 
 func decode(raw []byte) (*State, error) {

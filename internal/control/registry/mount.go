@@ -15,6 +15,7 @@ func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api
 	path, grid := api.NewGridHandler(s, connect.WithReadMaxBytes(maxRequest))
 	handle(path, grid, Servers()...)
 	handle(api.GridEnterProcedure, grid, api.Role_ROLE_SITE)
+	handle(api.GridRenewProcedure, grid, api.Role_ROLE_SITE)
 	path, admin := api.NewAdminHandler(s, connect.WithReadMaxBytes(maxRequest))
 	handle(path, fenced(admin), api.Role_ROLE_ADMIN)
 	path, secrets := api.NewSecretsHandler(s, connect.WithReadMaxBytes(maxRequest))

@@ -46,6 +46,7 @@ type State struct {
 	BackedUpKey       uint32                       `protobuf:"varint,670,opt,name=backed_up_key,json=backedUpKey,proto3" json:"backed_up_key,omitempty"`                                            // the newest key then, if that backup signs its pass with it
 	GateMasters       [][]byte                     `protobuf:"bytes,671,rep,name=gate_masters,json=gateMasters,proto3" json:"gate_masters,omitempty"`                                               // the secrets behind Directory.backup_gate and the earlier ones, which a store that was away still has
 	Folders           map[string]*api.ServerFolder `protobuf:"bytes,20,rep,name=folders,proto3" json:"folders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // where each store last ran
+	Act               *api.Act                     `protobuf:"bytes,546,opt,name=act,proto3" json:"act,omitempty"`                                                                                  // that made this state of the last, if a person did
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -213,6 +214,13 @@ func (x *State) GetFolders() map[string]*api.ServerFolder {
 	return nil
 }
 
+func (x *State) GetAct() *api.Act {
+	if x != nil {
+		return x.Act
+	}
+	return nil
+}
+
 // A Reprieve names the few tokens that outlive their key, when a restored backup's keys turn out to have been retired.
 type Reprieve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -375,12 +383,14 @@ func (x *Lost) GetBansEpoch() uint64 {
 	return 0
 }
 
-// Credential is a command of the Credentials machine. It has one field.
+// Credential is a command of the Credentials machine. It has one field, and perhaps an act.
 type Credential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *api.IssuedToken       `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Claim         *api.Person            `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // takes a name unless somebody else has it
-	Link          *api.Person            `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`   // takes it in any case
+	Claim         *api.Person            `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`     // takes a name unless somebody else has it
+	Link          *api.Person            `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`       // takes it in any case
+	Renewed       *api.IssuedToken       `protobuf:"bytes,4,opt,name=renewed,proto3" json:"renewed,omitempty"` // gives a token a later key, and lists it if it is not listed
+	Act           *api.Act               `protobuf:"bytes,5,opt,name=act,proto3" json:"act,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,11 +446,25 @@ func (x *Credential) GetLink() *api.Person {
 	return nil
 }
 
+func (x *Credential) GetRenewed() *api.IssuedToken {
+	if x != nil {
+		return x.Renewed
+	}
+	return nil
+}
+
+func (x *Credential) GetAct() *api.Act {
+	if x != nil {
+		return x.Act
+	}
+	return nil
+}
+
 var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xe8\b\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\x89\t\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -466,7 +490,8 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"backedUpMs\x12#\n" +
 	"\rbacked_up_key\x18\x9e\x05 \x01(\rR\vbackedUpKey\x12\"\n" +
 	"\fgate_masters\x18\x9f\x05 \x03(\fR\vgateMasters\x12>\n" +
-	"\afolders\x18\x14 \x03(\v2$.tess.registry.v1.State.FoldersEntryR\afolders\x1a:\n" +
+	"\afolders\x18\x14 \x03(\v2$.tess.registry.v1.State.FoldersEntryR\afolders\x12\x1f\n" +
+	"\x03act\x18\xa2\x04 \x01(\v2\f.tess.v1.ActR\x03act\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
@@ -498,12 +523,14 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\vadmin_token\x18\a \x01(\tR\n" +
 	"adminToken\x12\x1d\n" +
 	"\n" +
-	"bans_epoch\x18\b \x01(\x04R\tbansEpoch\"\x84\x01\n" +
+	"bans_epoch\x18\b \x01(\x04R\tbansEpoch\"\xd4\x01\n" +
 	"\n" +
 	"Credential\x12*\n" +
 	"\x05token\x18\x01 \x01(\v2\x14.tess.v1.IssuedTokenR\x05token\x12%\n" +
 	"\x05claim\x18\x02 \x01(\v2\x0f.tess.v1.PersonR\x05claim\x12#\n" +
-	"\x04link\x18\x03 \x01(\v2\x0f.tess.v1.PersonR\x04linkB,Z*example.org/tess/internal/control/registryb\x06proto3"
+	"\x04link\x18\x03 \x01(\v2\x0f.tess.v1.PersonR\x04link\x12.\n" +
+	"\arenewed\x18\x04 \x01(\v2\x14.tess.v1.IssuedTokenR\arenewed\x12\x1e\n" +
+	"\x03act\x18\x05 \x01(\v2\f.tess.v1.ActR\x03actB,Z*example.org/tess/internal/control/registryb\x06proto3"
 
 var (
 	file_internal_control_registry_registry_proto_rawDescOnce sync.Once
@@ -530,9 +557,10 @@ var file_internal_control_registry_registry_proto_goTypes = []any{
 	nil,                      // 8: tess.registry.v1.Reprieve.MastersEntry
 	(*api.Directory)(nil),    // 9: tess.v1.Directory
 	(*api.Rollout)(nil),      // 10: tess.v1.Rollout
-	(*api.IssuedToken)(nil),  // 11: tess.v1.IssuedToken
-	(*api.Person)(nil),       // 12: tess.v1.Person
-	(*api.ServerFolder)(nil), // 13: tess.v1.ServerFolder
+	(*api.Act)(nil),          // 11: tess.v1.Act
+	(*api.IssuedToken)(nil),  // 12: tess.v1.IssuedToken
+	(*api.Person)(nil),       // 13: tess.v1.Person
+	(*api.ServerFolder)(nil), // 14: tess.v1.ServerFolder
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
 	9,  // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
@@ -543,16 +571,19 @@ var file_internal_control_registry_registry_proto_depIdxs = []int32{
 	1,  // 5: tess.registry.v1.State.reprieve:type_name -> tess.registry.v1.Reprieve
 	10, // 6: tess.registry.v1.State.rollout:type_name -> tess.v1.Rollout
 	7,  // 7: tess.registry.v1.State.folders:type_name -> tess.registry.v1.State.FoldersEntry
-	8,  // 8: tess.registry.v1.Reprieve.masters:type_name -> tess.registry.v1.Reprieve.MastersEntry
-	11, // 9: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
-	12, // 10: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
-	12, // 11: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
-	13, // 12: tess.registry.v1.State.FoldersEntry.value:type_name -> tess.v1.ServerFolder
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 8: tess.registry.v1.State.act:type_name -> tess.v1.Act
+	8,  // 9: tess.registry.v1.Reprieve.masters:type_name -> tess.registry.v1.Reprieve.MastersEntry
+	12, // 10: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
+	13, // 11: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
+	13, // 12: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
+	12, // 13: tess.registry.v1.Credential.renewed:type_name -> tess.v1.IssuedToken
+	11, // 14: tess.registry.v1.Credential.act:type_name -> tess.v1.Act
+	14, // 15: tess.registry.v1.State.FoldersEntry.value:type_name -> tess.v1.ServerFolder
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -26,9 +27,9 @@ func (r releases) GetRollout(ctx context.Context, _ *api.GetRolloutRequest) (*ap
 	return cmp.Or(state.GetRollout(), new(api.Rollout)), err
 }
 
-func (r releases) roll(ctx context.Context, edit func(*api.Rollout, *api.Directory) error) (*api.Rollout, error) {
+func (r releases) roll(ctx context.Context, act *api.Act, edit func(*api.Rollout, *api.Directory) error) (*api.Rollout, error) {
 	state, err := r.change(ctx, func(s *State) error {
-		s.Rollout = cmp.Or(s.Rollout, new(api.Rollout))
+		s.Rollout, s.Act = cmp.Or(s.Rollout, new(api.Rollout)), act
 		maps.DeleteFunc(s.Rollout.Sites, func(site, _ string) bool { return s.Directory.Site(site) == nil })
 		return edit(s.Rollout, s.Directory)
 	})
@@ -47,7 +48,11 @@ func (r releases) ReserveBuild(ctx context.Context, _ *api.ReserveBuildRequest) 
 }
 
 func (r releases) AddRelease(ctx context.Context, req *api.PilotRelease) (*api.Rollout, error) {
-	return r.roll(ctx, func(all *api.Rollout, _ *api.Directory) error {
+	var sums []string
+	for _, b := range req.Builds {
+		sums = append(sums, b.Sha256)
+	}
+	return r.roll(ctx, actOf(ctx, "release add %s, with SHA-256 %s", req.Name, strings.Join(sums, " and ")), func(all *api.Rollout, _ *api.Directory) error {
 		release := all.Named(req.Name)
 		if release == nil {
 			release = &api.PilotRelease{Name: req.Name}
@@ -85,7 +90,7 @@ func addBuild(release *api.PilotRelease, b *api.Build) error {
 }
 
 func (r releases) SetRelease(ctx context.Context, req *api.SetReleaseRequest) (*api.Rollout, error) {
-	return r.roll(ctx, func(all *api.Rollout, d *api.Directory) error {
+	return r.roll(ctx, actOf(ctx, "release set %s at %s", req.Name, cmp.Or(strings.Join(req.Sites, ", "), "every site")), func(all *api.Rollout, d *api.Directory) error {
 		if all.Named(req.Name) == nil {
 			return fmt.Errorf("there is no release %q: see `tess admin release list`", req.Name)
 		}
@@ -107,7 +112,7 @@ func (r releases) SetRelease(ctx context.Context, req *api.SetReleaseRequest) (*
 
 // RemoveRelease takes an unknown name for a repeat.
 func (r releases) RemoveRelease(ctx context.Context, req *api.RemoveReleaseRequest) (*api.Rollout, error) {
-	return r.roll(ctx, func(all *api.Rollout, _ *api.Directory) error {
+	return r.roll(ctx, actOf(ctx, "release remove %s", req.Name), func(all *api.Rollout, _ *api.Directory) error {
 		if all.Everywhere == req.Name || slices.Contains(slices.Collect(maps.Values(all.Sites)), req.Name) {
 			return fmt.Errorf("release %s is in use: give its sites another with `tess admin release set`", req.Name)
 		}

@@ -33,7 +33,7 @@ func (r Restorer) keepIssued(b *pebble.Batch, next *State) error {
 	}
 	for _, t := range r.Issued.GetTokens() {
 		if t.GetKeyId() <= next.Lost.GetNewestKey() { // a later key is gone, and its number may be given again
-			tx.Put(tokenKeys().Text(t.GetClaims().GetName()).Text(t.GetClaims().GetId()), t)
+			tx.Put(tokenKey(t.GetClaims()), t)
 		}
 	}
 	return tx.Err()
@@ -65,6 +65,7 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
 		return nil, err
 	}
+	next.Act = nil
 	raw, err := proto.Marshal(next)
 	if err != nil {
 		return nil, err

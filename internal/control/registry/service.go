@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -35,12 +36,18 @@ type Service struct {
 	// MayRemoveOrigin, if set, must agree before an origin is removed.
 	MayRemoveOrigin func(ctx context.Context, nodes []*api.NodeState, name string) error
 
+	// OldKeyUsers, if set, names the pilots and factories that need a key before the given one. Its errors are Connect errors.
+	OldKeyUsers func(ctx context.Context, newest uint32, distrusted []string) ([]string, error)
+	// Logger, if set, hears of each act.
+	Logger *slog.Logger
+
 	changing turn.Lock // one change to the state at a time
 
 	mu        sync.Mutex
 	heard     map[string]report
-	displaced map[string]report    // the last from a process whose name another has taken
-	entered   map[string]time.Time // when a pilot of each site last asked for a session
+	displaced map[string]report        // the last from a process whose name another has taken
+	entered   map[string]time.Time     // when a pilot of each site last asked for a session
+	gateways  map[gatewayKey]time.Time // likewise
 
 	upgrade upgrade
 }
@@ -53,7 +60,8 @@ type report struct {
 
 // NewService serves the machine, which must be registered with log under Tag.
 func NewService(machine *Machine, log *replica.Replica, q *queue.Queue) *Service {
-	return &Service{machine: machine, log: log, queue: q, heard: map[string]report{}, displaced: map[string]report{}, entered: map[string]time.Time{}}
+	return &Service{machine: machine, log: log, queue: q, heard: map[string]report{}, displaced: map[string]report{}, entered: map[string]time.Time{},
+		gateways: map[gatewayKey]time.Time{}}
 }
 
 // Servers are the roles that may call Join and Watch.
@@ -92,6 +100,7 @@ func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*S
 		return nil, err
 	}
 	next := proto.CloneOf(old)
+	next.Act = nil
 	next.mend()
 	next.dateKey(s.log.Now())
 	if err := edit(next); err != nil {
@@ -100,8 +109,14 @@ func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*S
 	if err := s.listRetiredSiteTokens(next); err != nil {
 		return nil, unavailable(err)
 	}
-	if proto.Equal(old, next) && fenceOf(ctx) == 0 { // with a fence even such a request must outdate the earlier ones
-		return old, nil
+	act := next.Act
+	if next.Act = old.Act; proto.Equal(old, next) {
+		if act = nil; fenceOf(ctx) == 0 { // with a fence even such a request must outdate the earlier ones
+			return old, nil
+		}
+	}
+	if next.Act = act; !s.Known(queue.Ruled) {
+		next.Act = nil
 	}
 	next.Directory.Epoch++
 	next.Directory.DenialsMac = next.denialsMAC(next.Directory)
@@ -113,6 +128,7 @@ func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*S
 	if refused, _ := result.(error); err != nil || refused != nil {
 		return nil, unavailable(errors.Join(err, refused))
 	}
+	s.announce(act)
 	return next, nil
 }
 
@@ -238,7 +254,9 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("pilot: %w", err))
 	}
 	s.mu.Lock()
-	s.entered[site.Name] = time.Now()
+	if s.entered[site.Name] = time.Now(); req.AllRelays {
+		s.gateways[gatewayKey{site.Name, caller.Id, caller.KeyId}] = time.Now()
+	}
 	s.mu.Unlock()
 	session := state.Keyring().Sign(auth.Relay, &api.Claims{
 		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,

@@ -256,3 +256,15 @@ func KeyID(token string) uint32 {
 	}
 	return binary.BigEndian.Uint32(signed)
 }
+
+// OlderKey compares the ids of keys, of which 0 is none.
+func OlderKey(a, b uint32) uint32 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// KeyNeeded names the oldest key with whose retirement a session or a capability would end, or is 0 for what is no token.
+func KeyNeeded(token string) uint32 {
+	signed, _, claims, err := split(token)
+	if err != nil {
+		return 0
+	}
+	return OlderKey(binary.BigEndian.Uint32(signed), claims.GetKeyId())
+}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/factory/backend"
 )
 
@@ -85,6 +86,7 @@ func (f *Factory) start(ctx context.Context, n int) error {
 	for _, c := range calls {
 		for _, name := range c.names {
 			f.ask(name, now, now.Add(2*timeout+f.backend.Lag()))
+			f.Pilots[name].Key = auth.KeyID(f.token.Token())
 		}
 	}
 	saveErr := f.save()

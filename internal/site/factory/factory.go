@@ -23,6 +23,7 @@ import (
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/secret"
 	"example.org/tess/internal/site/factory/backend"
+	"example.org/tess/internal/site/sitetoken"
 )
 
 // throttledCycles is for how many cycles in a row a back end may refuse to list pilots for being asked too often, before that is a problem.
@@ -35,9 +36,12 @@ type Factory struct {
 	job     backend.Job
 	backend backend.Backend
 	demand  api.DemandClient
+	grid    api.GridClient
+	token   *sitetoken.Held
 	release release
 	dryRun  bool
 
+	newestKey   uint32 // as the grid last said
 	saved       []byte // the ledger as it is on disk
 	listFailure string // why the last two or more lists failed
 	listsFailed int    // in a row
@@ -51,7 +55,9 @@ func New(ctx context.Context, cfg *Config, log *slog.Logger) (*Factory, error) {
 	if err != nil {
 		return nil, err
 	}
-	grid := dial.WithToken(dialer.Matchmakers(f.allMatchmakers), cfg.invitation.GetToken)
+	f.token = cfg.heldToken()
+	grid := dial.WithToken(dialer.Matchmakers(f.allMatchmakers), f.token.Token)
+	f.grid = api.NewGridClient(grid, dial.MatchmakerURL)
 	f.demand, f.release = api.NewDemandClient(grid, dial.MatchmakerURL), release{cfg: cfg, grid: api.NewReleasesClient(grid, dial.MatchmakerURL)}
 	if f.job, err = cfg.job(); err != nil {
 		return nil, err
@@ -120,6 +126,9 @@ func (f *Factory) Run(ctx context.Context) error {
 }
 
 func (f *Factory) cycle(ctx context.Context) error {
+	if err := f.followKey(ctx); err != nil {
+		return err
+	}
 	f.followRelease(ctx)
 	now := time.Now()
 	listed, err := f.list(ctx)

@@ -49,6 +49,7 @@ type entry struct {
 	Sent    int64     `json:"sent,omitempty"`    // bytes that have been charged for
 
 	// These are fixed when it is asked for, whatever the site's file says later.
+	Key      uint32         `json:"key,omitempty"` // of the token in its script
 	Cores    int            `json:"cores"`
 	Hourly   float64        `json:"hourly,omitempty"`
 	SetAside float64        `json:"set_aside,omitempty"`

@@ -109,7 +109,7 @@ func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRe
 	}
 	return &api.OfferRequest{
 		Factory: f.cfg.id(), TimeS: least(p.usableTime().Seconds(), had.seconds), Lendable: uint32(lendable),
-		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: idle, Problem: api.Text(problem), Holding: f.holding(lendable), DryRun: f.dryRun,
+		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: idle, Problem: api.Text(problem), Holding: f.holding(lendable), DryRun: f.dryRun, OldestKey: f.oldestKey(),
 		Machine: &api.Machine{
 			Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Reclaimable: p.Reclaimable,
 			Total: api.NewResources(asked.Or(had.Vector).Min(had.Or(asked))),
@@ -144,6 +144,7 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 		return nil, fmt.Errorf("ask the matchmaker: %w", err)
 	}
 	f.learnMatchmakers(answer.GetMatchmakers())
+	f.newestKey = answer.GetNewestKey()
 	if answer.GetWanted() > 0 || lendable == 0 || !f.seen.trialDue() || proto.Equal(likely, allowed) {
 		return answer, nil
 	}

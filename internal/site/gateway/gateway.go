@@ -19,6 +19,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/site/sitetoken"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 
 type gateway struct {
 	invitation *api.Invitation
+	token      *sitetoken.Held
 	dialer     *dial.Dialer
 	grid       api.GridClient
 	log        *slog.Logger
@@ -40,17 +42,18 @@ type gateway struct {
 	failing    bool
 }
 
-// Serve relays connections from listener until ctx ends. The invitation is a site's,
-// and proxy is this machine's own way out, as dial.New takes it.
-func Serve(ctx context.Context, listener net.Listener, invitation *api.Invitation, proxy string, log *slog.Logger) error {
+// Serve relays connections from listener until ctx ends. proxy is
+// this machine's own way out, as dial.New takes it.
+func Serve(ctx context.Context, listener net.Listener, token *sitetoken.Held, proxy string, log *slog.Logger) error {
 	defer listener.Close()
+	invitation := token.Invitation()
 	dialer, err := dial.New(invitation.GetCa(), proxy)
 	if err != nil {
 		return err
 	}
-	g := &gateway{invitation: invitation, dialer: dialer, log: log}
+	g := &gateway{invitation: invitation, token: token, dialer: dialer, log: log}
 	g.known.Store(loadServers(invitation))
-	client := dial.WithToken(dialer.Matchmakers(func() []string { return g.known.Load().Matchmakers }), invitation.GetToken)
+	client := dial.WithToken(dialer.Matchmakers(func() []string { return g.known.Load().Matchmakers }), token.Token)
 	defer client.CloseIdleConnections()
 	g.grid = api.NewGridClient(client, dial.MatchmakerURL)
 	if err := g.refresh(ctx); dial.Final(err) {
@@ -90,6 +93,7 @@ func (g *gateway) refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.token.Follow(ctx, g.grid, entered.GetDirectory().NewestKey(), g.log)
 	known := serversOf(entered.GetDirectory(), g.invitation)
 	if slices.Equal(known.All, g.known.Load().All) {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/site/sitetoken"
 )
 
 func TestAGatewayKnowsTheServersBeyondItsTokenAndAcrossARestart(t *testing.T) {
@@ -26,7 +27,9 @@ func TestAGatewayKnowsTheServersBeyondItsTokenAndAcrossARestart(t *testing.T) {
 		check(t, err)
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error, 1)
-		go func() { ended <- Serve(ctx, listener, invitation, "", slog.New(slog.DiscardHandler)) }()
+		go func() {
+			ended <- Serve(ctx, listener, sitetoken.Joined(invitation, ""), "", slog.New(slog.DiscardHandler))
+		}()
 		g.Eventually(until, func() bool { return condition(listener.Addr().String()) })
 		stop()
 		check(t, <-ended)
@@ -57,7 +60,9 @@ func TestAGatewayReachesTheRelaysOfARegionThatItsSiteMayHaveLeft(t *testing.T) {
 	check(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
-	go func() { ended <- Serve(ctx, listener, invitation, "", slog.New(slog.DiscardHandler)) }()
+	go func() {
+		ended <- Serve(ctx, listener, sitetoken.Joined(invitation, ""), "", slog.New(slog.DiscardHandler))
+	}()
 	g.Eventually("a way to the relay", func() bool { return ask(listener.Addr().String(), "CONNECT", g.Process("r1-relay-0").Address) == 200 })
 	stop()
 	check(t, <-ended)

@@ -74,6 +74,7 @@ func (l *loop) run(ctx context.Context) error {
 	defer cancel()
 	l.health.notify(func() { signal(l.changed) })
 	l.working.Go(func() { l.uplink.spread(ctx) })
+	l.working.Go(func() { l.followKey(ctx) })
 	err := l.serve(ctx)
 	cancel()
 	l.working.Wait() // not deferred: a panic must not wait for an attempt that is stuck

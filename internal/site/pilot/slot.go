@@ -9,6 +9,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/job"
 )
 
@@ -24,6 +25,7 @@ type slot struct {
 	eviction *eviction
 	changed  chan<- struct{}
 	began    time.Time
+	key      uint32 // the oldest that its capabilities need
 	// Every job waits for its data for a moment. A wait shorter than brief is
 	// not worth two requests, and usage over less says nothing of the job.
 	brief time.Duration
@@ -41,6 +43,7 @@ type slot struct {
 
 func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	s := &slot{binding: b, changed: l.changed, began: time.Now(), brief: l.uplink.lease() / 100, phase: api.Held_PHASE_RUNNING}
+	s.key = auth.KeyNeeded(b.GetOutputCapability())
 	life := ctx
 	ctx, s.stop = context.WithCancel(ctx)
 	s.eviction = newEviction(ctx, l.notice)
@@ -195,6 +198,7 @@ func (s *slot) setFetching(fetching bool) {
 func (s *slot) describe(req *api.SyncRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	req.OldestKey = auth.OlderKey(req.OldestKey, s.key)
 	if s.lesson != nil {
 		req.Lessons = append(req.Lessons, s.lesson)
 	}

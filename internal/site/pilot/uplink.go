@@ -16,6 +16,7 @@ import (
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/relayconn"
+	"example.org/tess/internal/site/sitetoken"
 )
 
 // uplink is a pilot's session and its choice of relay. It is safe for concurrent use.
@@ -23,6 +24,8 @@ type uplink struct {
 	dialer       *dial.Dialer
 	name         string
 	region, site string
+	siteToken    *sitetoken.Held
+	newKey       chan struct{} // the directory names a later key than the session's
 	grid         api.GridClient
 	toGrid       *http.Client
 	relayConns   *relayconn.Client
@@ -52,13 +55,14 @@ func newUplink(cfg Config) (*uplink, error) {
 		return nil, err
 	}
 	u := &uplink{dialer: dialer, name: cfg.Name, seed: maphash.MakeSeed(), relayConns: relayconn.NewClient(dialer, relayconn.Silence)}
+	u.siteToken, u.newKey = cfg.siteToken(), make(chan struct{}, 1)
 	u.paces = liveness.NewJudge(u.relayRule)
 	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
 		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
 			return api.Addresses(known)
 		}
 		return inv.GetMatchmakers()
-	}), inv.GetToken)
+	}), u.siteToken.Token)
 	u.grid = api.NewGridClient(u.toGrid, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil))
 	return u, nil
 }
@@ -135,6 +139,9 @@ func (u *uplink) learn(session string, dir *api.Directory) {
 	}
 	if dir != nil && dir.GetEpoch() >= u.dir.GetEpoch() {
 		u.dir = dir
+	}
+	if (session != "" || dir != nil) && u.keyOutdated() {
+		signal(u.newKey)
 	}
 }
 
