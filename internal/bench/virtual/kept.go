@@ -1,14 +1,14 @@
 package virtual
 
-import "slices"
+import "container/list"
 
 // This file is the part of product.go that keeps inputs on pilots, as package local does. A job that gets whole copies shares them with
 // others that do, also while they come. One that streams is spared the blocks that have arrived for jobs which were told to keep them.
 
 // A kept is what a pilot has of a file: a whole copy, or some blocks.
 type kept struct {
-	file    int32
-	copied  bool
+	keptKey
+	place   *list.Element // on its shelf
 	held    holding
 	bytes   float64
 	users   int        // attempts whose programs have the copy
@@ -16,21 +16,46 @@ type kept struct {
 	waiting []*attempt // for that
 }
 
-// A shelf is all that a pilot has, the least recently used first.
+type keptKey struct {
+	file   int32
+	copied bool
+}
+
+// A shelf is all that a pilot has.
 type shelf struct {
-	items       []*kept
+	items       map[keptKey]*kept
+	order       list.List // the least recently used first
 	bytes, room float64
 }
 
 // touch returns what s has of a file, or nil.
 func (s *shelf) touch(file int32, copied bool) *kept {
-	at := slices.IndexFunc(s.items, func(k *kept) bool { return k.file == file && k.copied == copied })
-	if at < 0 {
-		return nil
+	k := s.items[keptKey{file, copied}]
+	if k != nil {
+		s.order.MoveToBack(k.place)
 	}
-	k := s.items[at]
-	s.items = append(slices.Delete(s.items, at, at+1), k)
 	return k
+}
+
+func (s *shelf) add(file int32, copied bool) *kept {
+	if s.items == nil {
+		s.items = map[keptKey]*kept{}
+	}
+	k := &kept{keptKey: keptKey{file, copied}}
+	s.items[k.keptKey], k.place = k, s.order.PushBack(k)
+	return k
+}
+
+// trim drops what is not in use, until the rest fits.
+func (s *shelf) trim() {
+	for e := s.order.Front(); e != nil && s.bytes > s.room; {
+		k := e.Value.(*kept)
+		if e = e.Next(); k.users == 0 && k.fetcher == nil {
+			s.order.Remove(k.place)
+			delete(s.items, k.keptKey)
+			s.bytes -= k.bytes
+		}
+	}
 }
 
 // spare takes off a read what its pilot has. It reports false if a must wait for a copy that is coming for another job.
@@ -44,8 +69,7 @@ func (w *world) spare(a *attempt, r *read) bool {
 	case k != nil:
 		r.fetches *= w.blocks.lacking(f, &k.held, r.portion) / max(w.blocks.lacking(f, &holding{}, r.portion), 1)
 	case r.copies || a.keeps:
-		k = &kept{file: r.file, copied: r.copies}
-		s.items = append(s.items, k)
+		k = s.add(r.file, r.copies)
 	}
 	if r.copies {
 		r.kept, k.fetcher = k, a
@@ -70,7 +94,7 @@ func (w *world) keep(a *attempt, r *read, arrived bool) {
 			}
 		})
 	}
-	if r.kept, k.fetcher, k.waiting = nil, nil, nil; !arrived || !slices.Contains(s.items, k) {
+	if r.kept, k.fetcher, k.waiting = nil, nil, nil; !arrived || s.items[k.keptKey] != k {
 		return
 	}
 	added := w.blocks.add(&w.files[r.file], &k.held, r.portion)
@@ -78,13 +102,7 @@ func (w *world) keep(a *attempt, r *read, arrived bool) {
 	if r.copies && !a.job.Divisible() {
 		k.users, a.copies = k.users+1, append(a.copies, k)
 	}
-	s.items = slices.DeleteFunc(s.items, func(k *kept) bool {
-		goes := s.bytes > s.room && k.users == 0 && k.fetcher == nil
-		if goes {
-			s.bytes -= k.bytes
-		}
-		return goes
-	})
+	s.trim()
 }
 
 func (a *attempt) releaseCopies() {

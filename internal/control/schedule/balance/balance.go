@@ -45,6 +45,7 @@ type groupKey struct {
 type Group struct {
 	Work float64 // core-seconds, which the caller keeps up to date
 	groupKey
+	flows [Flows]float64 // the bytes of its kind's levels
 	jobs  int
 	index int
 
@@ -101,6 +102,9 @@ func (p *Plan) Move(from *Group, kind Kind, costs []Cost, work float64) *Group {
 			p.byKey = map[groupKey]*Group{}
 		}
 		g = &Group{groupKey: groupKey{kind, string(costs)}, index: len(p.groups), version: -1}
+		for f, l := range kind.Levels {
+			g.flows[f] = l.Bytes()
+		}
 		p.groups, p.byKey[g.groupKey] = append(p.groups, g), g
 	}
 	g.jobs, g.Work = g.jobs+1, g.Work+work
@@ -144,7 +148,7 @@ func (p *Plan) share(g *Group) (least Cost) {
 			continue
 		}
 		demand, size := r.bid(g.kind)
-		loss := r.loss(c) + r.dues(g.kind)
+		loss := r.loss(c) + r.dues(&g.flows)
 		net := demand + size - loss
 		if net > top {
 			top, spread = net, 1+loss/8
@@ -267,7 +271,7 @@ func (p *Plan) divide() (work, unavoidable float64) {
 			if part == 0 {
 				continue
 			}
-			if r.take(g.kind, part); c != Free {
+			if r.take(g, part); c != Free {
 				r.Incoming, r.bytes = r.Incoming+part, r.bytes+part*bytesOf(c)
 			}
 		}
@@ -290,14 +294,14 @@ func (p *Plan) evaluate(g *Group) {
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
 		bid, size := r.bid(g.kind)
-		bid -= r.dues(g.kind) + r.loss(c)
+		bid -= r.dues(&g.flows) + r.loss(c)
 		demand.add(i, bid)
 		appeal.add(i, bid+size)
 	}
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
 		bid, size := r.bid(g.kind)
-		bid -= r.dues(g.kind)
+		bid -= r.dues(&g.flows)
 		switch other := appeal.best(i); {
 		case c == Impossible:
 			g.gain[i], g.regret[i] = 0, 0

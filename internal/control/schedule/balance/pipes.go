@@ -51,11 +51,11 @@ type Pipe struct {
 	step  stride
 }
 
-// dues is what r's pipes take off its demand for jobs of a kind.
-func (r *Region) dues(kind Kind) (dues float64) {
+// dues is what r's pipes take off its demand for jobs that move so many bytes of each flow.
+func (r *Region) dues(flows *[Flows]float64) (dues float64) {
 	for i := range r.Pipes {
 		p := &r.Pipes[i]
-		dues += p.price * kind.Levels[p.Flow].Bytes()
+		dues += p.price * flows[p.Flow]
 	}
 	return dues
 }

@@ -58,8 +58,9 @@ func (r *Region) bid(kind Kind) (demand, size float64) {
 	return demand, size
 }
 
-// take gives r some work of a kind.
-func (r *Region) take(kind Kind, work float64) {
+// take gives r some of g's work.
+func (r *Region) take(g *Group, work float64) {
+	kind := &g.kind
 	r.Markets[AnyCore].Work += work
 	if kind.Steady {
 		r.Markets[Steady].Work += work
@@ -69,7 +70,7 @@ func (r *Region) take(kind Kind, work float64) {
 	}
 	for i := range r.Pipes {
 		p := &r.Pipes[i]
-		p.bytes += work * kind.Levels[p.Flow].Bytes()
+		p.bytes += work * g.flows[p.Flow]
 	}
 }
 

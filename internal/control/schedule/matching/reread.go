@@ -23,8 +23,11 @@ func (m *Matcher) reread(p *state.Pilot, t state.Tier, j *state.Job) *state.Job 
 	free.Band = m.WritingBand(p)
 	weighed := make([]*state.Job, 0, mostWeighed)
 	for k := range p.Rereaders() {
+		if k.Task != j.Task && !anyTask || float64(k.Wants) <= most { // before its spots are fetched from memory
+			continue
+		}
 		lane := k.Spots[p.Shape.Region.Index].Lane
-		if lane == nil || lane.Seat.Board.Tier() > max(t, state.MobileTier) || k.Task != j.Task && !anyTask || float64(k.Wants) <= most ||
+		if lane == nil || lane.Seat.Board.Tier() > max(t, state.MobileTier) ||
 			k.Reserved != nil || k.Outranked() || !k.Need.Fits(free) || slices.Contains(weighed, k) {
 			continue
 		} else if len(weighed) == mostWeighed {

@@ -19,7 +19,7 @@ func (p *Stager) frugal(r *state.Region) bool {
 
 // countFresh adds f to what is to come if it has yet to be fetched for the first time.
 func (p *Stager) countFresh(f *state.File, standsFor int) {
-	if f.Staged || len(f.Held) > 0 || p.evicting && p.fetched(f) {
+	if f.Staged || len(f.Held) > 0 || len(f.Readers) == 0 || p.evicting && p.fetched(f) {
 		return
 	}
 	var share float64

@@ -24,6 +24,7 @@ type Stager struct {
 	fresh, freshSoFar float64            // bytes that jobs wait for and no region has had, by the last round and by this one
 	costs             []balance.Cost
 	tallies           []tally
+	lacking           []*state.Region
 	owners            map[copyOf]*state.Cache // that keeper has looked up since the last orders
 }
 

@@ -35,6 +35,8 @@ func (t *tally) add(columns *state.Selection, value, ratio float64, readers int)
 	}
 }
 
+func (t *tally) empty() bool { return t.whole+t.sparse == 0 && len(t.claims) == 0 }
+
 // A choice is an order that a link might take.
 type choice struct {
 	state.Candidate
@@ -53,8 +55,13 @@ func (t *tally) choose(f *state.File, r *state.Region) choice {
 	if len(t.claims) == 0 {
 		return best
 	}
-	slices.SortStableFunc(t.claims, func(a, b claim) int { return cmp.Compare(b.value, a.value) })
 	held := f.In(r)
+	if c := t.claims[0]; len(t.claims) == 1 && !all && !held.Covers(c.columns) { // as most are, so it is worth sparing the sketches
+		t.want, best.bytes = append(t.want[:0], c.columns), held.Lack(f, c.columns)
+		best.want, best.Value = t.want, c.value*t.scale*float64(best.bytes)/float64(best.bytes)
+		return best
+	}
+	slices.SortStableFunc(t.claims, func(a, b claim) int { return cmp.Compare(b.value, a.value) })
 	next, some, goal, gain := choice{Candidate: best.Candidate, want: t.want[:0]}, choice{}, held.Grow(f), 0.0
 	for _, c := range t.claims {
 		if held.Covers(c.columns) {

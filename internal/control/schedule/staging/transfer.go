@@ -87,7 +87,7 @@ func (p *Stager) progress(t *state.Transfer, before, now state.Blocks) {
 		p.cancel(t)
 		p.rerank(f)
 		if !now.Covers(nil) { // other readers may want more of it
-			p.propose(f, r)
+			p.propose(f, p.only(r))
 		}
 	case lost || landed < 0: // the order does not cover them
 		p.cancel(t)

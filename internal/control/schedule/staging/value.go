@@ -42,10 +42,11 @@ const leastGain = 0.01
 // ready, and staging grows along a dataset.
 func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 	p.tallies = slices.Grow(p.tallies[:0], len(regions))[:len(regions)]
-	for k := range p.tallies {
-		p.tallies[k] = tally{claims: p.tallies[k].claims[:0], want: p.tallies[k].want, scale: float64(f.Sample())}
-	}
 	step := f.Sample()
+	for k := range p.tallies {
+		t := &p.tallies[k]
+		t.whole, t.sparse, t.sparseShare, t.claims, t.scale = 0, 0, 0, t.claims[:0], float64(step)
+	}
 	for i := 0; i < len(f.Readers); i += step {
 		j := f.Readers[i].Job
 		if j.Streamed != nil || j.Nearest == nil {
@@ -99,9 +100,11 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 	return p.tallies
 }
 
+func (p *Stager) only(r *state.Region) []*state.Region { return p.Regions[r.Index : r.Index+1] }
+
 // choose returns the order for f that is worth most to r for each byte.
 func (p *Stager) choose(f *state.File, r *state.Region) choice {
-	c := p.tally(f, p.Regions[r.Index:r.Index+1])[0].choose(f, r)
+	c := p.tally(f, p.only(r))[0].choose(f, r)
 	c.want = slices.Clone(c.want)
 	return c
 }
@@ -111,23 +114,25 @@ func (p *Stager) appraise(f *state.File) {
 	if len(f.Readers) == 0 || !p.Planned() {
 		return
 	}
-	var few [16]*state.Region
-	lacking := few[:0]
+	p.lacking = p.lacking[:0]
 	for _, r := range p.Regions {
 		if r.Capacity() > 0 && f.Lacks(r, nil) {
-			lacking = append(lacking, r)
+			p.lacking = append(p.lacking, r)
 		}
 	}
-	p.propose(f, lacking...)
+	p.propose(f, p.lacking)
 }
 
-func (p *Stager) propose(f *state.File, regions ...*state.Region) {
+func (p *Stager) propose(f *state.File, regions []*state.Region) {
 	if len(regions) == 0 {
 		return
 	}
-	for k, t := range p.tally(f, regions) {
-		if c := t.choose(f, regions[k]); c.Value > 0 {
-			regions[k].Path(p.listing(f, c.want)).Candidates.Add(c.Candidate)
+	tallies := p.tally(f, regions)
+	for k, r := range regions {
+		if t := &tallies[k]; !t.empty() {
+			if c := t.choose(f, r); c.Value > 0 {
+				r.Path(p.listing(f, c.want)).Candidates.Add(c.Candidate)
+			}
 		}
 	}
 }
@@ -143,7 +148,7 @@ func (p *Stager) proposeNeighbours(f *state.File, r *state.Region) {
 			if next := in.File; next.Stamp != p.stamp && valued < most && next.Lacks(r, j.Columns) {
 				next.Stamp = p.stamp
 				valued++
-				p.propose(next, r)
+				p.propose(next, p.only(r))
 			}
 		}
 	}
