@@ -15,7 +15,7 @@ import (
 )
 
 // decisions are the packages that must give the same answers on every replica and in every replay.
-const decisions = `^internal/control/(queue|catalog|health|record|retry|split|stock|schedule(/.*)?|replica/core)$|^internal/site/(job/pace|pilot/custody)$|^internal/platform/outlier$`
+const decisions = `^internal/control/(queue|catalog|health|hours|record|retry|split|stock|schedule(/.*)?|replica/core)$|^internal/site/(job/pace|pilot/custody)$|^internal/platform/outlier$`
 
 type goPackage struct {
 	ImportPath, Dir, Doc   string

@@ -71,6 +71,8 @@ const (
 	AccountsUsageProcedure = "/tess.v1.Accounts/Usage"
 	// AccountsVisitsProcedure is the fully-qualified name of the Accounts's Visits RPC.
 	AccountsVisitsProcedure = "/tess.v1.Accounts/Visits"
+	// AccountsReportProcedure is the fully-qualified name of the Accounts's Report RPC.
+	AccountsReportProcedure = "/tess.v1.Accounts/Report"
 	// DatasetsAddDatasetProcedure is the fully-qualified name of the Datasets's AddDataset RPC.
 	DatasetsAddDatasetProcedure = "/tess.v1.Datasets/AddDataset"
 	// DatasetsRemoveDatasetProcedure is the fully-qualified name of the Datasets's RemoveDataset RPC.
@@ -557,6 +559,8 @@ type AccountsClient interface {
 	Usage(context.Context, *UsageRequest) (*UsageResponse, error)
 	// Visits says whose jobs ran on a host. It is open to admins, and to a site for its own hosts.
 	Visits(context.Context, *VisitsRequest) (*VisitsResponse, error)
+	// Report says where a period's hours went. It is open to users, sites and admins.
+	Report(context.Context, *HoursRequest) (*Hours, error)
 }
 
 // NewAccountsClient constructs a client for the tess.v1.Accounts service. By default, it uses the
@@ -582,6 +586,12 @@ func NewAccountsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(accountsMethods.ByName("Visits")),
 			connect.WithClientOptions(opts...),
 		),
+		report: connect.NewClient[HoursRequest, Hours](
+			httpClient,
+			baseURL+AccountsReportProcedure,
+			connect.WithSchema(accountsMethods.ByName("Report")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -589,6 +599,7 @@ func NewAccountsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 type accountsClient struct {
 	usage  *connect.Client[UsageRequest, UsageResponse]
 	visits *connect.Client[VisitsRequest, VisitsResponse]
+	report *connect.Client[HoursRequest, Hours]
 }
 
 // Usage calls tess.v1.Accounts.Usage.
@@ -609,12 +620,23 @@ func (c *accountsClient) Visits(ctx context.Context, req *VisitsRequest) (*Visit
 	return nil, err
 }
 
+// Report calls tess.v1.Accounts.Report.
+func (c *accountsClient) Report(ctx context.Context, req *HoursRequest) (*Hours, error) {
+	response, err := c.report.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AccountsHandler is an implementation of the tess.v1.Accounts service.
 type AccountsHandler interface {
 	// Usage is open to users, sites and admins.
 	Usage(context.Context, *UsageRequest) (*UsageResponse, error)
 	// Visits says whose jobs ran on a host. It is open to admins, and to a site for its own hosts.
 	Visits(context.Context, *VisitsRequest) (*VisitsResponse, error)
+	// Report says where a period's hours went. It is open to users, sites and admins.
+	Report(context.Context, *HoursRequest) (*Hours, error)
 }
 
 // NewAccountsHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -636,12 +658,20 @@ func NewAccountsHandler(svc AccountsHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(accountsMethods.ByName("Visits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	accountsReportHandler := connect.NewUnaryHandlerSimple(
+		AccountsReportProcedure,
+		svc.Report,
+		connect.WithSchema(accountsMethods.ByName("Report")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Accounts/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AccountsUsageProcedure:
 			accountsUsageHandler.ServeHTTP(w, r)
 		case AccountsVisitsProcedure:
 			accountsVisitsHandler.ServeHTTP(w, r)
+		case AccountsReportProcedure:
+			accountsReportHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -657,6 +687,10 @@ func (UnimplementedAccountsHandler) Usage(context.Context, *UsageRequest) (*Usag
 
 func (UnimplementedAccountsHandler) Visits(context.Context, *VisitsRequest) (*VisitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Accounts.Visits is not implemented"))
+}
+
+func (UnimplementedAccountsHandler) Report(context.Context, *HoursRequest) (*Hours, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Accounts.Report is not implemented"))
 }
 
 // DatasetsClient is a client for the tess.v1.Datasets service.

@@ -3233,6 +3233,7 @@ func (x *WhyRequest) GetJob() uint32 {
 type WhyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lines         []string               `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
+	Hours         []*TaskHours           `protobuf:"bytes,544,rep,name=hours,proto3" json:"hours,omitempty"` // of a task that has ended, and then of each of its retries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3270,6 +3271,13 @@ func (*WhyResponse) Descriptor() ([]byte, []int) {
 func (x *WhyResponse) GetLines() []string {
 	if x != nil {
 		return x.Lines
+	}
+	return nil
+}
+
+func (x *WhyResponse) GetHours() []*TaskHours {
+	if x != nil {
+		return x.Hours
 	}
 	return nil
 }
@@ -5544,7 +5552,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xd2\a\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/hours.proto\x1a\x0fapi/pilot.proto\"\xd2\a\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -5887,9 +5895,10 @@ const file_api_tasks_proto_rawDesc = "" +
 	"WhyRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01B\x06\n" +
-	"\x04_job\"#\n" +
+	"\x04_job\"N\n" +
 	"\vWhyResponse\x12\x14\n" +
-	"\x05lines\x18\x01 \x03(\tR\x05lines\"\x8a\x03\n" +
+	"\x05lines\x18\x01 \x03(\tR\x05lines\x12)\n" +
+	"\x05hours\x18\xa0\x04 \x03(\v2\x12.tess.v1.TaskHoursR\x05hours\"\x8a\x03\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -6091,10 +6100,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bRehearse\x12\x18.tess.v1.RehearseRequest\x1a\x19.tess.v1.RehearseResponse\x123\n" +
 	"\x04Show\x12\x14.tess.v1.ShowRequest\x1a\x15.tess.v1.ShowResponse\x120\n" +
 	"\x03Why\x12\x13.tess.v1.WhyRequest\x1a\x14.tess.v1.WhyResponse\x12<\n" +
-	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
+	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2\xae\x01\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
-	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xbd\x05\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse\x12/\n" +
+	"\x06Report\x12\x15.tess.v1.HoursRequest\x1a\x0e.tess.v1.Hours2\xbd\x05\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
 	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12@\n" +
@@ -6230,8 +6240,11 @@ var file_api_tasks_proto_goTypes = []any{
 	(Outcome)(0),                 // 98: tess.v1.Outcome
 	(*Usage)(nil),                // 99: tess.v1.Usage
 	(Cause)(0),                   // 100: tess.v1.Cause
-	(*File)(nil),                 // 101: tess.v1.File
-	(*Input)(nil),                // 102: tess.v1.Input
+	(*TaskHours)(nil),            // 101: tess.v1.TaskHours
+	(*File)(nil),                 // 102: tess.v1.File
+	(*Input)(nil),                // 103: tess.v1.Input
+	(*HoursRequest)(nil),         // 104: tess.v1.HoursRequest
+	(*Hours)(nil),                // 105: tess.v1.Hours
 }
 var file_api_tasks_proto_depIdxs = []int32{
 	86,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
@@ -6295,94 +6308,97 @@ var file_api_tasks_proto_depIdxs = []int32{
 	33,  // 58: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
 	31,  // 59: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
 	30,  // 60: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
-	87,  // 61: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	4,   // 62: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	40,  // 63: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	43,  // 64: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	96,  // 65: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	101, // 66: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 67: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	101, // 68: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	81,  // 69: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	82,  // 70: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	101, // 71: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	101, // 72: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	101, // 73: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	45,  // 74: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	58,  // 75: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
-	45,  // 76: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	83,  // 77: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	101, // 78: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	102, // 79: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	93,  // 80: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	84,  // 81: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	96,  // 82: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	96,  // 83: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	67,  // 84: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	85,  // 85: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 86: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 87: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 88: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 89: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 90: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 91: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 92: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 93: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 94: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 95: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 96: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	34,  // 97: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	36,  // 98: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	38,  // 99: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	41,  // 100: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	44,  // 101: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	48,  // 102: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	46,  // 103: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	51,  // 104: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	49,  // 105: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	53,  // 106: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	55,  // 107: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	57,  // 108: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	47,  // 109: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	60,  // 110: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	62,  // 111: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	69,  // 112: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	66,  // 113: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	64,  // 114: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 115: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 116: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 117: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 118: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 119: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 120: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 121: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 122: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 123: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 124: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 125: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	35,  // 126: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	37,  // 127: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	39,  // 128: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	42,  // 129: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	45,  // 130: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	45,  // 131: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	56,  // 132: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	52,  // 133: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	50,  // 134: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	54,  // 135: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	56,  // 136: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	59,  // 137: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	45,  // 138: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	61,  // 139: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	63,  // 140: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	70,  // 141: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	68,  // 142: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	65,  // 143: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	115, // [115:144] is the sub-list for method output_type
-	86,  // [86:115] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	101, // 61: tess.v1.WhyResponse.hours:type_name -> tess.v1.TaskHours
+	87,  // 62: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 63: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	40,  // 64: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	43,  // 65: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	96,  // 66: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	102, // 67: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 68: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	102, // 69: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	81,  // 70: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	82,  // 71: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	102, // 72: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	102, // 73: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	102, // 74: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	45,  // 75: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	58,  // 76: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
+	45,  // 77: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	83,  // 78: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	102, // 79: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	103, // 80: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	93,  // 81: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	84,  // 82: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	96,  // 83: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	96,  // 84: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	67,  // 85: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	85,  // 86: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 87: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 88: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 89: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 90: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 91: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 92: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 93: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 94: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 95: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 96: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 97: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	34,  // 98: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	36,  // 99: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	38,  // 100: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	41,  // 101: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	104, // 102: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
+	44,  // 103: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	48,  // 104: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	46,  // 105: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	51,  // 106: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	49,  // 107: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	53,  // 108: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	55,  // 109: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	57,  // 110: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	47,  // 111: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	60,  // 112: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	62,  // 113: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	69,  // 114: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	66,  // 115: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	64,  // 116: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 117: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 118: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 119: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 120: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 121: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 122: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 123: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 124: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 125: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 126: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 127: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	35,  // 128: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	37,  // 129: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	39,  // 130: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	42,  // 131: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	105, // 132: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
+	45,  // 133: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	45,  // 134: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	56,  // 135: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	52,  // 136: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	50,  // 137: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	54,  // 138: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	56,  // 139: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	59,  // 140: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	45,  // 141: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	61,  // 142: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	63,  // 143: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	70,  // 144: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	68,  // 145: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	65,  // 146: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	117, // [117:147] is the sub-list for method output_type
+	87,  // [87:117] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -6393,6 +6409,7 @@ func file_api_tasks_proto_init() {
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
 	file_api_grid_proto_init()
+	file_api_hours_proto_init()
 	file_api_pilot_proto_init()
 	file_api_tasks_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[19].OneofWrappers = []any{}

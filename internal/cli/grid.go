@@ -23,7 +23,13 @@ func newGridCommand() *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	check := cmd.Flags().Bool("check", false, "print only what is wrong, such as a quorum with no margin or an output with one copy, and exit 1 if anything is")
 	deep := cmd.Flags().Bool("deep", false, "check, and wait for every store to read all its copies, however large it is")
+	report := addReportFlags(cmd)
 	return onGrid(cmd, func(c *client.Client, _ []string) error {
+		if report.wanted {
+			return report.print(cmd, c, *asJSON)
+		} else if report.from != 0 || report.to != 0 {
+			return usagef("--from and --to go with --report")
+		}
 		var grid *api.GridState
 		var err error
 		*check = *check || *deep

@@ -33,7 +33,7 @@ programs used, in useful and lost time alike. Usage is kept by UTC day, counts
 an attempt when it ends, and stays after its task is removed. Who ran on a host is kept for a year.
 
 A TIME is 2027-01-05, '2027-01-05 14:30' or RFC 3339, in UTC unless it says otherwise,
-or how long ago, as in 7d.`,
+or the last time that it was 18:00, or how long ago, as in 7d.`,
 		Example: `  tess usage --by group --from 30d
   tess usage --host node17 --at '2027-01-05 14:30' --join @site.token`,
 		Args: wantArgs(0, 0),
@@ -167,9 +167,14 @@ func (m *moment) Set(text string) error {
 			return nil
 		}
 	}
+	if t, err := time.Parse("15:04", text); err == nil { // the last time that it was
+		now := time.Now().UnixMilli()
+		*m = moment(now - (now-t.UnixMilli())%units.Day.Milliseconds())
+		return nil
+	}
 	ago, err := units.ParseDuration(text)
 	if err != nil {
-		return fmt.Errorf("%q is not a time like 2027-01-05, '2027-01-05 14:30' or 7d", text)
+		return fmt.Errorf("%q is not a time like 2027-01-05, '2027-01-05 14:30', 18:00 or 7d", text)
 	}
 	*m = moment(time.Now().Add(-ago).UnixMilli())
 	return nil

@@ -133,6 +133,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	var atLimit bool
 	m.night(ctx, zero, func() { atLimit = m.drive(ctx, u, zero, o.Policy) })
 	m.network.Lift()
+	m.saveHours(ctx, zero)
 	if !atLimit {
 		m.settle(ctx)
 	}

@@ -28,6 +28,7 @@ func (g *generation) legacyOf(t *queue.Task, run *queue.Run) legacy {
 
 // takeOver ties l to the rest, once it is tracked.
 func (r *reconciler) takeOver(l legacy) {
+	r.clockIn(l.attempt)
 	l.race(races{r}.raced(l.id.JobID, l.races))
 	if l.races != 0 && l.rival == nil && (races{r}).wouldSave(l.attempt) { // it was ahead, and its pilot may have yet to be told
 		l.displaced, l.outlasted = true, true
@@ -81,6 +82,7 @@ func (r *reconciler) openInherited(tasks []queue.Change) []legacy {
 			r.backlog.open(c.Task)
 		}
 		delete(r.views, c.Task.ID)
+		r.clock(c)
 	}
 	return slices.Concat(byTask...)
 }

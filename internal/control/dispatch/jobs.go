@@ -7,6 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/health"
+	"example.org/tess/internal/control/hours"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/control/stock"
@@ -34,6 +35,7 @@ type attempt struct {
 	seen       bool      // its pilot has listed it
 	listed     bool      // in the pilot's newest request
 	stall      health.Stall
+	stint      hours.Stint
 
 	vouchedUntil float64 // a relay has lately seen it, so it is not given up before this
 	parked       bool    // its output is on its region's caches
@@ -87,6 +89,7 @@ func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
 		case queue.AttemptEnded:
 			r.ended(c.Run, c.Blamed)
 		}
+		r.clock(c)
 	}
 }
 
@@ -113,6 +116,7 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		r.backlog.answered(a)
 		r.pins.pinRedone(a)
 		a.markLogged(run)
+		r.clockIn(a)
 	}
 	r.touch(a.pilot)
 }
@@ -164,6 +168,7 @@ func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 		r.lastProgress = r.now
 	}
 	if a := r.attemptOf(run); a != nil {
+		r.clockOut(a, run.GetAttempt())
 		r.untrack(a)
 		saved := run.GetAttempt().GetUsage().GetSavedS() > 0 || run.GetAttempt().GetEndStep() > 0
 		a.pilot.over = slices.Insert(a.pilot.over, 0, overAttempt{a.id, queue.Finished(outcome), queue.Finished(outcome) && saved})

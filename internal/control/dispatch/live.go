@@ -98,6 +98,8 @@ func (r *reconciler) live() *api.GridState {
 // A tally counts pilots and their cores. Sites keep a running one, so that a look at the grid scans nothing.
 type tally struct {
 	pilots, busy, unisolated, cores, computing, stalled uint32
+	reclaimable, gpus                                   uint32
+	memory                                              int64
 	perHour                                             float64 // as they say themselves
 }
 
@@ -107,6 +109,10 @@ func (r *reconciler) recount(p *pilot) {
 	if !p.expired && p.request != nil && (p.enrolled || !r.health.Fit(&p.health) || len(p.attempts) > 0 || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
 		now.perHour, _ = p.price()
+		now.memory, now.gpus = p.request.GetMachine().GetTotal().GetMemoryBytes(), p.request.GetMachine().GetTotal().GetGpus()
+		if p.request.GetMachine().GetReclaimable() {
+			now.reclaimable = 1
+		}
 		if p.request.GetMachine().GetUnisolated() {
 			now.unisolated = 1
 		}
@@ -125,6 +131,7 @@ func (r *reconciler) recount(p *pilot) {
 	sum.pilots, sum.cores = sum.pilots+now.pilots-was.pilots, sum.cores+now.cores-was.cores
 	sum.computing, sum.stalled = sum.computing+now.computing-was.computing, sum.stalled+now.stalled-was.stalled
 	sum.perHour += now.perHour - was.perHour
+	sum.reclaimable, sum.gpus, sum.memory = sum.reclaimable+now.reclaimable-was.reclaimable, sum.gpus+now.gpus-was.gpus, sum.memory+now.memory-was.memory
 	sum.unisolated, p.tally = sum.unisolated+now.unisolated-was.unisolated, now
 	if now.busy != was.busy {
 		if p.site.busy[p.region] += now.busy - was.busy; p.site.busy[p.region] == 0 {
@@ -170,6 +177,8 @@ func (r *reconciler) stuck() (cause string, sound bool) {
 		return "jobs are queued, and no pilot takes work", false
 	case len(r.attempts) == 0 && len(r.sites.steadyLenders()) > 0 && r.sched.AwaitsSteadyPilots():
 		return fmt.Sprintf("long jobs wait for a factory at %s to start machines that are never reclaimed; check its pilots", strings.Join(r.sites.steadyLenders(), ", ")), false
+	case len(r.attempts) == 0 && r.sched.Runnable() && r.hours.NothingFits():
+		return "the queued jobs fit no pilot; `tess why` says what they need", true
 	case len(r.attempts) > 0 || r.sched.Runnable():
 		return "jobs wait for their inputs; check the origins, caches and links", false
 	}

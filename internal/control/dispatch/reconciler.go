@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/health"
+	"example.org/tess/internal/control/hours"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/placement"
@@ -32,6 +33,7 @@ type reconciler struct {
 	foresight *foresight
 	rations   rations
 	stocks    *schedule.Stocks
+	hours     timekeeping
 
 	attempts  map[schedule.AttemptID]*attempt
 	tracked   atomic.Int64                // how many those were after the last turn
@@ -90,6 +92,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r.sched, r.sites.sched, r.backlog.sched, r.pins.sched, r.caches.sched = s, s, s, s, s
 	r.stocks, r.fetch, r.backlog.spans = s.Stocks(), fetcher{r: r, hints: s.Hints()}, &spans{generation: g, hints: s.Hints()}
 	r.foresight = &foresight{generation: g, sched: s.Ahead(), nudged: make(chan struct{}, 1)}
+	r.hours.Clerk = hours.NewClerk(s, g.id, cfg.Log.Now().UnixMilli())
 	return r, err
 }
 
@@ -247,6 +250,7 @@ func (r *reconciler) sweep() {
 	// A region that is cut off works on with its stores.
 	r.backlog.watchStores(slices.DeleteFunc(slices.Clone(nodes), func(n *api.NodeState) bool { return !(returns{r}).hasSpoken(n.GetNode().GetRegion()) }))
 	r.sweepRations(nodes)
+	r.sweepHours()
 }
 
 // noteIdle is for when work is about to come. If none was due until now, none has been held up.

@@ -39,6 +39,8 @@ type Config struct {
 	Kept func(context.Context) error
 	// Unkept, if set, reports whether the stores could not keep a new entry. Nothing could be read after one, so what can wait does.
 	Unkept func() bool
+	// LogsHours says that the log has a hours.Store.
+	LogsHours bool
 }
 
 // Service implements the Dispatch, Stocks, Warmth and Demand services.

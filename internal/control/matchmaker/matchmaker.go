@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/dispatch"
+	"example.org/tess/internal/control/hours"
 	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -44,7 +45,7 @@ func (m machines) config(dir, name, address string) replica.Config {
 		Dir: filepath.Join(dir, "replica"), Name: name, Address: address,
 		Machines: map[byte]replica.Machine{
 			registry.Tag: m.registry, registry.CredentialsTag: registry.Credentials{}, catalog.Tag: catalog.New(), queue.Tag: m.queue,
-			logtail.Tag: m.tail,
+			logtail.Tag: m.tail, hours.Tag: hours.Store{Tasks: hours.KeptTasks},
 		},
 	}
 }
@@ -107,7 +108,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept,
-		Secret: func() []byte { return m.registry.State().GetCaKey() }})
+		LogsHours: true, Secret: func() []byte { return m.registry.State().GetCaKey() }})
 	dispatcher.Mount(handle)
 	members.OldKeyUsers, members.Logger = dispatcher.OldKeyUsers, n.Log
 	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })

@@ -16,6 +16,7 @@ import (
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/delivery"
 	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/hours"
 	"example.org/tess/internal/control/progress"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/receipts"
@@ -36,6 +37,8 @@ type Live interface {
 	Held(ctx context.Context, running []*api.Attempt, fresh time.Duration) map[*api.Attempt]*api.Held
 	// Unsaved counts the tasks' running attempts whose saves are not being kept, and names the job of one.
 	Unsaved(tasks []uint64) (attempts, job uint32)
+	// UnloggedHours is as hours.Clerk.Unlogged.
+	UnloggedHours(ctx context.Context, tasks ...uint64) []*hours.Entry
 	datasets.Live
 }
 

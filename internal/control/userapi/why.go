@@ -37,12 +37,13 @@ func (svc *Service) Why(ctx context.Context, req *api.WhyRequest) (*api.WhyRespo
 			return nil, err
 		}
 		var lines account
+		var spent []*api.TaskHours
 		if req.Job != nil {
 			err = svc.whyJob(ctx, r, chain, req.GetJob(), &lines)
-		} else {
-			err = svc.whyTask(ctx, r, chain, &lines)
+		} else if err = svc.whyTask(ctx, r, chain, &lines); err == nil {
+			spent, err = svc.tellHours(ctx, chain, &lines)
 		}
-		return &api.WhyResponse{Lines: lines}, err
+		return &api.WhyResponse{Lines: lines, Hours: spent}, err
 	})
 }
 

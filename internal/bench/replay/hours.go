@@ -1,0 +1,22 @@
+package replay
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"example.org/tess/internal/localgrid"
+)
+
+// saveHours keeps the grid's own account of the night, as an operator would get it. A build that has none leaves its error there.
+func (m *machine) saveHours(ctx context.Context, zero time.Time) {
+	for name, form := range map[string]string{"hours.txt": "--json=false", "hours.json": "--json"} {
+		out, _ := exec.CommandContext(ctx, m.work.path("bin", "tessbench"), AsTess, "grid", "--report", form,
+			"--config", localgrid.ConfigPath(m.work.grid()), "--from", zero.UTC().Format(time.RFC3339Nano)).CombinedOutput()
+		if err := os.WriteFile(filepath.Join(m.out, name), out, 0o644); err != nil {
+			m.say("%v", err)
+		}
+	}
+}

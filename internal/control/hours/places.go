@@ -1,0 +1,143 @@
+package hours
+
+import (
+	"cmp"
+	"math"
+
+	"example.org/tess/internal/control/schedule"
+)
+
+const (
+	// fullLink is the share of its rate from which a link is taken to be the limit.
+	fullLink = 0.7
+	// farSlower is how many times slower one way must be than its like, before it is blamed in place of what they share.
+	farSlower = 2
+)
+
+// A region is what the Clerk knows of one.
+type region struct {
+	name      string
+	flow      schedule.Inflow
+	miss      key                // what a wait for bytes that it lacks is put down to; zero while none are asked for
+	drew      map[string]float64 // by origin: its rate when it last drew on that, if that filled its link
+	sites     []*site
+	idle      float64 // cores
+	uploading float64 // cores that those attempts had
+}
+
+// A site is what the Clerk knows of one.
+type site struct {
+	name         string
+	region       *region
+	waited, read float64 // seconds and bytes, lately, for what the caches had
+	slow         bool    // far more than at another site of its region
+}
+
+func (c *Clerk) region(name string) *region {
+	if c.regions[name] == nil {
+		c.regions[name] = &region{name: name, drew: map[string]float64{}}
+	}
+	return c.regions[name]
+}
+
+func (c *Clerk) site(name, region string) *site {
+	s := c.sites[name]
+	if s == nil || s.region.name != region {
+		s = &site{name: name, region: c.region(region)}
+		c.sites[name] = s
+	}
+	return s
+}
+
+// judgeLinks decides, for each region, whether its link or an origin keeps data from it.
+//
+// A link that is in use and far from full is held back by its origin, unless another region gets far more from that same origin.
+func (c *Clerk) judgeLinks(cutOff map[string]bool) {
+	c.flows = c.flows[:0]
+	best := map[string]float64{}
+	for _, f := range c.planner.Inflows() {
+		r := c.region(f.Region)
+		if r.flow, c.flows = f, append(c.flows, r); f.Busy {
+			if r.drew[f.Origin] = 0; f.Rate >= fullLink*f.Top {
+				r.drew[f.Origin] = f.Rate
+			}
+		}
+		for origin, rate := range r.drew {
+			best[origin] = max(best[origin], rate)
+		}
+	}
+	for _, r := range c.flows {
+		switch f := r.flow; {
+		case cutOff[r.name], f.Busy && f.Rate >= fullLink*f.Top:
+			r.miss = key{Link, r.name}
+		case f.Caches == 0:
+			r.miss = key{Cache, r.name}
+		case f.Stuck != "":
+			r.miss = key{Origin, f.Stuck}
+		case f.Busy && best[f.Origin] > farSlower*f.Rate:
+			r.miss = key{Link, r.name}
+		case f.Busy:
+			r.miss = key{Origin, f.Origin}
+		case f.Crowded:
+			r.miss = key{CacheRoom, r.name}
+		default:
+			r.miss = key{}
+		}
+	}
+}
+
+// judgeSites finds those whose jobs wait far longer for each byte than others that read the same caches. Their figures then fade.
+func (r *region) judgeSites(fade float64) {
+	best := math.Inf(1)
+	for _, s := range r.sites {
+		if s.read > 0 {
+			best = min(best, s.waited/s.read)
+		}
+	}
+	for _, s := range r.sites {
+		s.slow = s.waited > farSlower*best*s.read
+		s.waited, s.read = s.waited*fade, s.read*fade
+	}
+}
+
+// stall divides the seconds for which an attempt waited while it read some bytes, of which the caches had to fetch some.
+func (s *site) stall(seconds, read, missed float64) [2]share {
+	r, fetching := s.region, 0.0
+	if missed > 0 {
+		fetching = min(seconds, max(seconds*missed/max(read, missed), missed/max(r.flow.Rate, 1)))
+	} else if read <= 0 && r.miss != (key{}) { // nothing has come yet
+		fetching = seconds
+	}
+	if read > 0 {
+		s.waited, s.read = s.waited+seconds-fetching, s.read+read
+	}
+	serving := key{Cache, r.name}
+	if s.slow {
+		serving = key{SiteLink, s.name}
+	}
+	return [2]share{{cmp.Or(r.miss, key{Link, r.name}), fetching}, {serving, seconds - fetching}}
+}
+
+// blame gives the cause of a sampled job's not starting in a region that has room for it.
+func (c *Clerk) blame(h *schedule.Holdups, in int) key {
+	r := c.flows[in]
+	switch h.In[in] {
+	case schedule.NoData:
+		if r.miss == (key{}) && h.Awaits >= 0 {
+			r = c.flows[h.Awaits]
+		}
+		return cmp.Or(r.miss, key{kind: Scheduler})
+	case schedule.NoCacheRoom:
+		return key{CacheRoom, r.name}
+	case schedule.NoReading:
+		for _, s := range r.sites {
+			if s.slow {
+				return key{SiteLink, s.name}
+			}
+		}
+		return key{Cache, r.name}
+	case schedule.NoWayOut:
+		return key{Upload, r.name}
+	}
+	return key{kind: Scheduler}
+}

@@ -1,0 +1,204 @@
+package hours
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+const (
+	columns = 120
+	// busyCores is the share of a period's time that must have gone on running for the number of cores to be its limit.
+	busyCores = 0.8
+)
+
+// OfPeriod explains the time between the first and the last work of a period. unlogged must have been taken from the Clerk before r was.
+func OfPeriod(r pebble.Reader, unlogged []*Entry, fromMs, toMs int64) (*api.Hours, error) {
+	sheets, err := read(r, unlogged, fromMs, toMs)
+	var all sums
+	for _, s := range sheets {
+		if s.GetFirstMs() < toMs && s.GetLastMs() > fromMs {
+			all.worked(max(s.GetFirstMs(), fromMs), min(s.GetLastMs(), toMs))
+		}
+	}
+	h := &api.Hours{FromMs: all.firstMs, ToMs: all.lastMs, TakenS: float64(all.lastMs-all.firstMs) / 1000}
+	if h.GetTakenS() == 0 || err != nil {
+		return &api.Hours{FromMs: fromMs, ToMs: toMs}, err
+	}
+	var seconds sums
+	parts, step := divide(sheets, h), h.GetTakenS()/columns
+	for i := range parts {
+		p, column := &parts[i], &api.HoursColumn{Cores: map[string]float64{}}
+		p.counted()
+		for k, amount := range p.rows {
+			if all.add(k, amount); k.kind.isCause() {
+				name, _, _, _ := k.kind.words()
+				column.Cores[name] += amount / step
+			}
+		}
+		all.jobMs, h.Columns = max(all.jobMs, p.jobMs), append(h.Columns, column)
+		p.shareTime(&seconds, step)
+	}
+	seconds.fit(h.GetTakenS())
+	h.Causes, h.LentCoreS, h.Regions = causes(&seconds, &all), all.total(lentCores), regions(&all)
+	h.Sites = sites(parts, &all, step)
+	h.Limit, h.Bounds = limit(&seconds, h), bounds(parts, &all, h)
+	if least := h.GetBounds()[0].GetSeconds(); least > 0 {
+		h.OverBound = h.GetTakenS() / least
+	}
+	return h, nil
+}
+
+// read returns the sheets that overlap a period.
+func read(r pebble.Reader, unlogged []*Entry, fromMs, toMs int64) (sheets []*Sheet, err error) {
+	for _, width := range widths() {
+		from, to := periodKeys(width).U64(uint64(max(fromMs/1000-int64(width), 0))), periodKeys(width).U64(uint64(max(toMs/1000+1, 1)))
+		err := record.Each(r, from, to, func(_ record.Key, s *Sheet) (bool, error) {
+			sheets = append(sheets, s)
+			return true, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	unlogged, err = unapplied(r, unlogged)
+	for _, e := range unlogged {
+		sheets = append(sheets, e.GetPeriods()...)
+	}
+	return sheets, err
+}
+
+// divide spreads the sheets over h's columns. One with work is taken to have had it evenly from its first to its last.
+func divide(sheets []*Sheet, h *api.Hours) []sums {
+	// Entries split a period, and a correction comes without the times of the work that it corrects.
+	worked := map[period]*sums{}
+	for _, s := range sheets {
+		for _, width := range widths() {
+			if p := (period{width, s.GetStartS() - s.GetStartS()%int64(width)}); width >= s.GetWidthS() {
+				worked[p] = cmp.Or(worked[p], &sums{})
+				worked[p].worked(s.GetFirstMs(), s.GetLastMs())
+			}
+		}
+	}
+	parts, perMs := make([]sums, columns), columns/float64(h.GetToMs()-h.GetFromMs())
+	for _, s := range sheets {
+		fromMs, toMs := s.fromMs(), s.toMs()
+		if w := worked[period{s.GetWidthS(), s.GetStartS()}]; w.lastMs > w.firstMs {
+			fromMs, toMs, s = w.firstMs, w.lastMs, whileWorking(s)
+		}
+		from, to := float64(fromMs-h.GetFromMs())*perMs, float64(toMs-h.GetFromMs())*perMs
+		for i := int(max(from, 0)); i < columns && float64(i) < to; i++ {
+			parts[i].merge(s, (min(to, float64(i+1))-max(from, float64(i)))/(to-from))
+		}
+	}
+	return parts
+}
+
+// whileWorking returns a copy of s without the idle time before its first work and after its last.
+func whileWorking(s *Sheet) *Sheet {
+	var sum sums
+	sum.merge(s, 1)
+	busy, idle := sum.total(busySeconds), sum.total(idleSeconds)
+	if idle == 0 {
+		return s
+	}
+	between := min(idle, max(float64(s.GetLastMs()-s.GetFirstMs())/1000-busy, 0))
+	for k := range sum.rows {
+		switch k.kind {
+		case idleSeconds, NoWork:
+			sum.rows[k] *= between / idle
+		case lentCores, linkBytes:
+			sum.rows[k] *= (busy + between) / (busy + idle)
+		}
+	}
+	return sum.into(&Sheet{WidthS: s.GetWidthS(), StartS: s.GetStartS()})
+}
+
+// shareTime adds a column's seconds, shared as its cores were.
+func (s *sums) shareTime(seconds *sums, length float64) {
+	busy, idle, cores := s.total(busySeconds), s.total(idleSeconds), s.counted()-s.total(NoWork)
+	seconds.add(key{kind: NoWork}, idle)
+	if cores <= 1e-9*length { // nothing was lent
+		seconds.add(key{kind: Machine}, busy)
+		return
+	}
+	for k, amount := range s.rows {
+		if k.kind.isCause() && k.kind != NoWork {
+			seconds.add(k, busy*amount/cores)
+		}
+	}
+}
+
+// limit names the cause that cost most, with its place if one had over two thirds of it.
+func limit(seconds *sums, h *api.Hours) *api.Spent {
+	worst := Running
+	if working := h.GetTakenS() - seconds.total(NoWork) - seconds.total(Unrecorded); seconds.total(Running) < busyCores*working {
+		worst = FairShare
+		for kind := FairShare; kind <= Tail; kind++ {
+			if seconds.total(kind) > seconds.total(worst) {
+				worst = kind
+			}
+		}
+	}
+	name, _, _, _ := worst.words()
+	l := &api.Spent{Cause: name, Seconds: seconds.total(worst)}
+	for k, s := range seconds.rows {
+		if k.kind == worst && worst != Running && s > l.GetSeconds()*2/3 {
+			l.Place = k.place
+		}
+	}
+	l.Text = worst.resource(l.GetPlace())
+	return l
+}
+
+// bounds pours what the period's jobs needed into all that could have supplied it.
+func bounds(parts []sums, all *sums, h *api.Hours) []*api.Bound {
+	until := func(supply Kind, need float64) (seconds float64) {
+		for i := 0; i < len(parts) && need > 0; i++ {
+			has := parts[i].total(supply)
+			seconds, need = seconds+h.GetTakenS()/columns*min(1, need/has), need-has
+		}
+		return seconds
+	}
+	list := []*api.Bound{
+		{Resource: "cores", Seconds: until(lentCores, all.total(Running)), Text: "the work that was kept, over the cores that were lent"},
+		{Resource: "links", Seconds: until(linkBytes, all.total(originBytes)), Text: "the bytes that came from origins, over all the links"},
+		{Resource: "job", Seconds: min(max(float64(all.jobMs-h.GetFromMs())/1000, 0), h.GetTakenS()), Text: "the last job to end, had each started when it was submitted"},
+	}
+	slices.SortStableFunc(list, func(a, b *api.Bound) int { return cmp.Compare(b.GetSeconds(), a.GetSeconds()) })
+	return list
+}
+
+func regions(all *sums) (list []*api.RegionHours) {
+	names := map[string]bool{}
+	for k := range all.rows {
+		names[k.place] = names[k.place] || k.kind == lentCores || k.kind == fetchedBytes
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		if of := func(kind Kind) float64 { return all.rows[key{kind, name}] }; names[name] {
+			list = append(list, &api.RegionHours{
+				Name: name, FetchedBytes: of(fetchedBytes), LinkBytes: of(linkBytes), ServedBytes: of(servedBytes), LentCoreS: of(lentCores), RunningCoreS: of(Running),
+			})
+		}
+	}
+	return list
+}
+
+func sites(parts []sums, all *sums, step float64) (list []*api.SiteHours) {
+	for k, pilots := range all.rows {
+		if each := func(kind Kind) float64 { return all.rows[key{kind, k.place}] / pilots }; k.kind == shapePilots {
+			site := &api.SiteHours{Name: k.place, PilotCores: each(shapeCores), PilotMemoryBytes: each(shapeMemory), PilotGpus: each(shapeGPUs), Reclaimable: each(shapeReclaimable)}
+			for i := range parts {
+				site.Cores = append(site.Cores, float32(parts[i].rows[key{siteCores, k.place}]/step))
+			}
+			list = append(list, site)
+		}
+	}
+	slices.SortFunc(list, func(a, b *api.SiteHours) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return list
+}
