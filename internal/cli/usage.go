@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -148,34 +147,5 @@ func printEach[T any](cmd *cobra.Command, rows []T) error {
 	return nil
 }
 
-// moment is a flag's time, in Unix milliseconds; 0 is unset.
-type moment int64
-
-func (m moment) String() string {
-	if m == 0 {
-		return ""
-	}
-	return time.UnixMilli(int64(m)).UTC().Format(time.DateTime)
-}
-
-func (*moment) Type() string { return "time" }
-
-func (m *moment) Set(text string) error {
-	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
-		if t, err := time.Parse(layout, text); err == nil {
-			*m = moment(t.UnixMilli())
-			return nil
-		}
-	}
-	if t, err := time.Parse("15:04", text); err == nil { // the last time that it was
-		now := time.Now().UnixMilli()
-		*m = moment(now - (now-t.UnixMilli())%units.Day.Milliseconds())
-		return nil
-	}
-	ago, err := units.ParseDuration(text)
-	if err != nil {
-		return fmt.Errorf("%q is not a time like 2027-01-05, '2027-01-05 14:30', 18:00 or 7d", text)
-	}
-	*m = moment(time.Now().Add(-ago).UnixMilli())
-	return nil
-}
+// moment is a flag's time.
+type moment = units.Moment

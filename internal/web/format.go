@@ -23,6 +23,8 @@ func templateFuncs() template.FuncMap {
 		"seconds":   func(s float64) string { return units.Duration(api.Duration(s)).Human() },
 		"ago":       func(ms int64) string { return humanize.Time(time.UnixMilli(ms)) },
 		"share":     share,
+		"part":      func(part, whole float64) string { return share(int64(1000*part), int64(1000*whole)) },
+		"amount":    func(n float64) string { return units.Size(n).Human() },
 		"heat":      func(part, whole int64) int64 { return min(5, (5*part+whole-1)/max(whole, 1)) },
 		"command":   client.CommandLine,
 		"versioned": client.Versioned,

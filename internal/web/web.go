@@ -91,6 +91,7 @@ func (s *server) handler() http.Handler {
 	}{
 		"{$}": {"tasks", tasksView}, "task": {"task", taskView}, "job": {"job", jobView},
 		"outputs": {"outputs", outputsView}, "grid": {"grid", s.gridView}, "datasets": {"datasets", datasetsView},
+		"report": {"report", reportView},
 	} {
 		mux.HandleFunc("GET "+Path+route, func(w http.ResponseWriter, r *http.Request) {
 			v := visit{s.grid.As(auth.Bearer(r)), r.URL.Query(), auth.Caller(r.Context())}

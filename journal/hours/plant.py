@@ -56,10 +56,18 @@ def plant(kind: str, t: dict[str, Any], jobs: Rows, events: Rows, bounds: dict[s
 
 
 def main(kind: str, seed: str, name: str) -> None:
-    subprocess.run(["tessbench", "generate", "night", seed, name, "--scale", "0.1", "--length", "0.25", "--regions", "3"], check=True, capture_output=True)
+    subprocess.run(
+        ["tessbench", "generate", "night", seed, name, "--scale", "0.1", "--length", "0.25", "--regions", "3"],
+        check=True,
+        capture_output=True,
+    )
     random.seed(seed)
     folder = Path(name)
-    t, jobs, events = json.loads((folder / "topology.json").read_text()), read(folder / "jobs.jsonl"), read(folder / "events.jsonl")
+    t, jobs, events = (
+        json.loads((folder / "topology.json").read_text()),
+        read(folder / "jobs.jsonl"),
+        read(folder / "events.jsonl"),
+    )
     plant(kind, t, jobs, events, json.loads((folder / "bounds.json").read_text()))
     (folder / "topology.json").write_text(json.dumps(t))
     for file, rows in (("jobs.jsonl", jobs), ("events.jsonl", sorted(events, key=lambda e: e["time_s"]))):

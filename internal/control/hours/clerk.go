@@ -32,6 +32,7 @@ type Clerk struct {
 	flows      []*region // in the planner's order
 	idle, lent float64   // cores, at the last look
 	looked     float64
+	busy       bool   // the grid had work then
 	round      demand // of the visits so far
 	demand     demand // of the last whole round
 

@@ -40,6 +40,7 @@ type grid struct {
 	queued  map[uint64]int
 	holdups schedule.Holdups
 	flows   []schedule.Inflow
+	rates   [2]float64 // of the links
 	asked   int
 }
 
@@ -54,7 +55,7 @@ func newGrid(t testing.TB) *grid {
 	g := &grid{
 		db: must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()})), store: hours.Store{Tasks: hours.KeptTasks}, queued: map[uint64]int{},
 		sites:   []hours.Site{{Name: "a1", Region: "a", Cores: 10}},
-		flows:   []schedule.Inflow{{Region: "a", Top: 100, Rate: 100, Caches: 1}, {Region: "b", Top: 100, Rate: 100, Caches: 1}},
+		flows:   []schedule.Inflow{{Region: "a", Top: 100, Caches: 1}, {Region: "b", Top: 100, Caches: 1}},
 		holdups: schedule.Holdups{Cores: 1, In: []schedule.Holdup{schedule.NoSlot, schedule.NoSlot}, Awaits: -1},
 	}
 	t.Cleanup(func() { must(0, g.db.Close()) })
@@ -78,7 +79,9 @@ func (g *grid) log() {
 }
 
 func (g *grid) look() {
-	g.Look(hours.Scene{Now: g.now, NowMs: g.nowMs(), Lease: lease, Sites: g.sites})
+	g.Look(hours.Scene{Now: g.now, NowMs: g.nowMs(), Lease: lease, Sites: g.sites, Regions: []hours.Region{
+		{Name: "a", Fetched: tick * g.rates[0]}, {Name: "b", Fetched: tick * g.rates[1]},
+	}})
 }
 
 func (g *grid) pass(seconds float64) {
@@ -132,13 +135,19 @@ func wantSeconds(t *testing.T, causes []*api.Spent, want map[string]float64) {
 
 func TestAWaitIsPutDownToItsCause(t *testing.T) {
 	t.Parallel()
-	noData := func(a, b schedule.Inflow) func(*grid) {
+	type flow struct {
+		schedule.Inflow
+		rate float64
+	}
+	noData := func(a, b flow) func(*grid) {
 		return func(g *grid) {
 			a.Region, b.Region, a.Top, b.Top, a.Caches, b.Caches = "a", "b", 100, 100, 1, 1
-			g.flows, g.holdups.In[0] = []schedule.Inflow{a, b}, schedule.NoData
+			g.flows, g.holdups.In[0] = []schedule.Inflow{a.Inflow, b.Inflow}, schedule.NoData
+			g.rates = [2]float64{a.rate, b.rate}
+			g.pass(600) // the links are judged by some minutes
 		}
 	}
-	full, slow := schedule.Inflow{Busy: true, Rate: 95, Origin: "o"}, schedule.Inflow{Busy: true, Rate: 10, Origin: "o"}
+	full, slow := flow{schedule.Inflow{Busy: true, Origin: "o"}, 95}, flow{schedule.Inflow{Busy: true, Origin: "o"}, 10}
 	for name, c := range map[string]struct {
 		plant        func(*grid)
 		cause, place string
@@ -146,10 +155,10 @@ func TestAWaitIsPutDownToItsCause(t *testing.T) {
 		"a full link":                        {noData(full, full), "link", "a"},
 		"an origin that is slow to all":      {noData(slow, slow), "origin", "o"},
 		"an origin that is slow to only one": {noData(slow, full), "link", "a"},
-		"only another origin is fast":        {noData(slow, schedule.Inflow{Busy: true, Rate: 95, Origin: "p"}), "origin", "o"},
-		"an order that is stuck":             {noData(schedule.Inflow{Stuck: "o"}, full), "origin", "o"},
-		"an idle link and crowded caches":    {noData(schedule.Inflow{Crowded: true}, full), "cache_room", "a"},
-		"an idle link":                       {noData(schedule.Inflow{}, full), "scheduler", ""},
+		"only another origin is fast":        {noData(slow, flow{schedule.Inflow{Busy: true, Origin: "p"}, 95}), "origin", "o"},
+		"an order that is stuck":             {noData(flow{Inflow: schedule.Inflow{Stuck: "o"}}, full), "origin", "o"},
+		"an idle link and crowded caches":    {noData(flow{Inflow: schedule.Inflow{Crowded: true}}, full), "cache_room", "a"},
+		"an idle link":                       {noData(flow{}, full), "scheduler", ""},
 		"jammed caches":                      {func(g *grid) { g.holdups.In[0] = schedule.NoReading }, "cache", "a"},
 		"a full way out":                     {func(g *grid) { g.holdups.In[0] = schedule.NoWayOut }, "upload", "a"},
 		"no pilot fits":                      {func(g *grid) { g.holdups.Unfit = true }, "machine", ""},
@@ -162,7 +171,8 @@ func TestAWaitIsPutDownToItsCause(t *testing.T) {
 			c.plant(g)
 			g.queue(1, 100)
 			g.pass(600)
-			task, h := g.task(1), g.report()
+			g.Close(1, g.now)
+			task, h := must(hours.OfTask(g.db, g.Unlogged(1), 1, beganMs, beganMs+600_000)), g.report()
 			wantSeconds(t, task.GetCauses(), map[string]float64{c.cause: 600})
 			wantSeconds(t, h.GetCauses(), map[string]float64{c.cause: 600})
 			if l := h.GetLimit(); l.GetCause() != c.cause || l.GetPlace() != c.place || task.GetCauses()[0].Where() != c.place {

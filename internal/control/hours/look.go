@@ -61,6 +61,9 @@ func (c *Clerk) Look(s Scene) {
 	rates, bytes := c.survey(s)
 	c.visitSome(s)
 	busy := c.shareCores(rates)
+	if !c.busy { // they were moved before this work came
+		bytes = &sums{}
+	}
 	c.over(c.looked, s.Now, func(p *sums, from, to float64) {
 		for k, rate := range rates.rows {
 			p.add(k, rate*(to-from))
@@ -72,7 +75,7 @@ func (c *Clerk) Look(s Scene) {
 			p.worked(c.ms(from), c.ms(to))
 		}
 	})
-	c.looked, c.news = s.Now, c.news || busy
+	c.looked, c.busy, c.news = s.Now, busy, c.news || busy
 }
 
 // survey takes in the sites and links. It returns what they add in a second, and what they have added since the last look.
@@ -93,16 +96,16 @@ func (c *Clerk) survey(s Scene) (rates, bytes *sums) {
 			hour.add(key{shapePilots + Kind(i), at.Name}, n*(s.Now-c.looked))
 		}
 	}
-	cutOff := map[string]bool{}
+	seen := map[string]Region{}
 	for _, r := range s.Regions {
-		cutOff[r.Name] = r.CutOff
+		seen[r.Name] = r
 		bytes.add(key{fetchedBytes, r.Name}, r.Fetched)
 		bytes.add(key{originBytes, r.Name}, r.FromOrigin)
 		bytes.add(key{servedBytes, r.Name}, r.Served)
 	}
-	c.judgeLinks(cutOff)
+	c.judgeLinks(s, seen)
 	for _, r := range c.flows {
-		if r.judgeSites(math.Exp((c.looked - s.Now) / (5 * s.Lease))); r.flow.Caches > 0 {
+		if r.judgeSites(c.fade(s)); r.flow.Caches > 0 {
 			rates.add(key{linkBytes, r.name}, r.flow.Top)
 		}
 	}

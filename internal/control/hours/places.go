@@ -12,17 +12,21 @@ const (
 	fullLink = 0.7
 	// farSlower is how many times slower one way must be than its like, before it is blamed in place of what they share.
 	farSlower = 2
+	// memoryLeases is the time over which rates are judged.
+	memoryLeases = 5
 )
 
 // A region is what the Clerk knows of one.
 type region struct {
-	name      string
-	flow      schedule.Inflow
-	miss      key                // what a wait for bytes that it lacks is put down to; zero while none are asked for
-	drew      map[string]float64 // by origin: its rate when it last drew on that, if that filled its link
-	sites     []*site
-	idle      float64 // cores
-	uploading float64 // cores that those attempts had
+	name         string
+	flow         schedule.Inflow
+	got, awaited float64            // bytes that came over its link, and seconds for which some were asked for, lately
+	rate         float64            // of its link while it is in use
+	miss         key                // what a wait for bytes that it lacks is put down to; zero while none are asked for
+	drew         map[string]float64 // by origin: its rate when it last drew on that, if that filled its link
+	sites        []*site
+	idle         float64 // cores
+	uploading    float64 // cores that those attempts had
 }
 
 // A site is what the Clerk knows of one.
@@ -49,17 +53,22 @@ func (c *Clerk) site(name, region string) *site {
 	return s
 }
 
+// fade is what is left of a recent figure after the time since the last look.
+func (c *Clerk) fade(s Scene) float64 { return math.Exp((c.looked - s.Now) / (memoryLeases * s.Lease)) }
+
 // judgeLinks decides, for each region, whether its link or an origin keeps data from it.
 //
 // A link that is in use and far from full is held back by its origin, unless another region gets far more from that same origin.
-func (c *Clerk) judgeLinks(cutOff map[string]bool) {
+func (c *Clerk) judgeLinks(s Scene, seen map[string]Region) {
 	c.flows = c.flows[:0]
 	best := map[string]float64{}
 	for _, f := range c.planner.Inflows() {
 		r := c.region(f.Region)
 		if r.flow, c.flows = f, append(c.flows, r); f.Busy {
-			if r.drew[f.Origin] = 0; f.Rate >= fullLink*f.Top {
-				r.drew[f.Origin] = f.Rate
+			r.got, r.awaited = r.got*c.fade(s)+seen[r.name].Fetched, r.awaited*c.fade(s)+s.Now-c.looked
+			trust := s.Lease / 2 // the first bytes take a while to be told of
+			if r.rate, r.drew[f.Origin] = (r.got+trust*f.Top)/(r.awaited+trust), 0; r.rate >= fullLink*f.Top {
+				r.drew[f.Origin] = r.rate
 			}
 		}
 		for origin, rate := range r.drew {
@@ -68,13 +77,13 @@ func (c *Clerk) judgeLinks(cutOff map[string]bool) {
 	}
 	for _, r := range c.flows {
 		switch f := r.flow; {
-		case cutOff[r.name], f.Busy && f.Rate >= fullLink*f.Top:
+		case seen[r.name].CutOff, f.Busy && r.rate >= fullLink*f.Top:
 			r.miss = key{Link, r.name}
 		case f.Caches == 0:
 			r.miss = key{Cache, r.name}
 		case f.Stuck != "":
 			r.miss = key{Origin, f.Stuck}
-		case f.Busy && best[f.Origin] > farSlower*f.Rate:
+		case f.Busy && best[f.Origin] > farSlower*r.rate:
 			r.miss = key{Link, r.name}
 		case f.Busy:
 			r.miss = key{Origin, f.Origin}
@@ -104,7 +113,7 @@ func (r *region) judgeSites(fade float64) {
 func (s *site) stall(seconds, read, missed float64) [2]share {
 	r, fetching := s.region, 0.0
 	if missed > 0 {
-		fetching = min(seconds, max(seconds*missed/max(read, missed), missed/max(r.flow.Rate, 1)))
+		fetching = min(seconds, max(seconds*missed/max(read, missed), missed/max(cmp.Or(r.rate, r.flow.Top), 1)))
 	} else if read <= 0 && r.miss != (key{}) { // nothing has come yet
 		fetching = seconds
 	}

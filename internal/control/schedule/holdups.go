@@ -88,13 +88,13 @@ func (s *Scheduler) holdup(j *state.Job, r *state.Region, pick int) Holdup {
 
 // An Inflow is how data is entering a region.
 type Inflow struct {
-	Region    string
-	Rate, Top float64 // what its link carries while it is in use, and what it could; Top is 0 if that is unknown
-	Busy      bool    // bytes are on order, or readers wait for some
-	Origin    string  // from which most of those on order are to come
-	Stuck     string  // an origin from which an order gets nowhere
-	Caches    int
-	Crowded   bool // jobs need most of a cache
+	Region  string
+	Top     float64 // what its link could carry in a second; 0 is unknown
+	Busy    bool    // bytes are on order, or readers wait for some
+	Origin  string  // from which most of those on order are to come
+	Stuck   string  // an origin from which an order gets nowhere
+	Caches  int
+	Crowded bool // jobs need most of a cache
 }
 
 // ordersSeen bounds those of a link that are looked at.
@@ -105,7 +105,7 @@ func (s *Scheduler) Inflows() []Inflow {
 	flows := make([]Inflow, len(s.state.Regions))
 	for i, r := range s.state.Regions {
 		f := &flows[i]
-		*f = Inflow{Region: r.Name, Rate: r.Rate(), Busy: len(r.Transfers) > 0 || r.Backlog() > 0, Caches: len(r.Caches), Crowded: r.Clogged || r.Tight()}
+		*f = Inflow{Region: r.Name, Busy: len(r.Transfers) > 0 || r.Backlog() > 0, Caches: len(r.Caches), Crowded: r.Clogged || r.Tight()}
 		if r.Limit > 0 || r.Awaited > 0 {
 			f.Top = r.Top()
 		}
