@@ -377,9 +377,13 @@ func (c *Client) Job(ctx context.Context, task uint64, job uint32) (Job, error) 
 
 // ListTasks lists the caller's tasks, or for an admin everyone's, newest first.
 func (c *Client) ListTasks(ctx context.Context, allUsers bool) iter.Seq2[*api.TaskStatus, error] {
+	return c.listTasks(ctx, allUsers, "")
+}
+
+func (c *Client) listTasks(ctx context.Context, allUsers bool, name string) iter.Seq2[*api.TaskStatus, error] {
 	return func(yield func(*api.TaskStatus, error) bool) {
 		for before := uint64(0); ; {
-			page, err := c.Tasks.ListTasks(ctx, &api.ListTasksRequest{AllUsers: allUsers, Before: before, Limit: 500})
+			page, err := c.Tasks.ListTasks(ctx, &api.ListTasksRequest{AllUsers: allUsers, Before: before, Limit: 500, Name: name})
 			if err != nil {
 				yield(nil, err)
 				return

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -61,22 +60,21 @@ func onGrid(cmd *cobra.Command, run func(c *client.Client, args []string) error)
 
 // onTarget is onGrid for a command whose first argument is a task or, if jobs is set, a task or a job.
 func onTarget(cmd *cobra.Command, jobs bool, run func(c *client.Client, t target, rest []string) error) *cobra.Command {
-	var t target
 	count := cmd.Args
 	if count == nil {
 		count = wantArgs(1, 1)
 	}
-	cmd.Args = func(cmd *cobra.Command, args []string) (err error) {
-		if err := count(cmd, args); err != nil || len(args) == 0 {
-			return err
-		}
-		if t, err = parseTarget(args[0]); err == nil && t.isJob && !jobs {
-			return fmt.Errorf("%s is a job, and %s takes a task, such as %d", t, cmd.Name(), t.task)
-		}
-		return err
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		return cmp.Or(count(cmd, args), checkTargets(cmd, args[:min(1, len(args))], jobs))
 	}
 	cmd.ValidArgsFunction = completeFirst(completeTasks)
-	return onGrid(cmd, func(c *client.Client, args []string) error { return run(c, t, args[min(1, len(args)):]) })
+	return onGrid(cmd, func(c *client.Client, args []string) error {
+		t, err := chooseOne(cmd, c, args[0])
+		if err != nil {
+			return err
+		}
+		return run(c, t, args[1:])
+	})
 }
 
 // wantArgs answers a wrong number of arguments with the command's usage line. A most of -1 is no limit.
@@ -91,33 +89,6 @@ func wantArgs(least, most int) cobra.PositionalArgs {
 		}
 		return nil
 	}
-}
-
-// target is a task, "17", or one of its jobs, "17.3".
-type target struct {
-	task  uint64
-	job   uint32
-	isJob bool
-}
-
-func parseTarget(text string) (target, error) {
-	taskText, jobText, isJob := strings.Cut(strings.TrimSpace(text), ".")
-	task, err := strconv.ParseUint(taskText, 10, 64)
-	var job uint64
-	if err == nil && isJob {
-		job, err = strconv.ParseUint(jobText, 10, 32)
-	}
-	if err != nil {
-		return target{}, fmt.Errorf("%q is neither a task, such as 17, nor a job, such as 17.3", text)
-	}
-	return target{task, uint32(job), isJob}, nil
-}
-
-func (t target) String() string {
-	if t.isJob {
-		return fmt.Sprintf("%d.%d", t.task, t.job)
-	}
-	return strconv.FormatUint(t.task, 10)
 }
 
 // blameUsage makes the grid's verdict that a request is malformed exit as wrong usage.

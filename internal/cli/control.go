@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
@@ -31,7 +32,7 @@ func newRemoveCommand() *cobra.Command {
 	cmd.Long = `Remove ended tasks or jobs with their outputs, for good.
 
 It is refused while an unfinished task reads the outputs, and without --force if a dataset has any of them, or they have yet to be delivered.
-No task can run over a dataset that has lost a file.`
+No task can run over a dataset that has lost a file. A script that selects by pattern or state needs --yes.` + selectingHelp
 	cmd.Flags().BoolVar(&force, "force", false, "remove even outputs that a dataset is made of, or that have yet to be delivered")
 	return cmd
 }
@@ -55,7 +56,7 @@ tess status, wait and get on the first task follow it. Needs that are not given 
 It says what each file replaces, and refuses one for which that is unclear. Your merges that wait for the task get the files too.
 
 New files and needs reach the task's held jobs too, and those that wait for another task, which move to the retry.
-They run at once if the task was held for failing; what a person has held stays held until it is released.`
+They run at once if the task was held for failing; what a person has held stays held until it is released.` + selectingHelp
 	cmd.Flags().BoolVar(&o.cancelled, "cancelled", false, "run cancelled jobs too")
 	o.addFlags(cmd.Flags(), false)
 	cmd.Flags().Var(&o.send, "send", "send this `PATH` too, in place of the file or folder that its end names; may repeat")
@@ -68,55 +69,64 @@ type amendment func(*api.ControlRequest) ([]client.File, error)
 
 // newControlCommand makes a command that sends one request for each task named. amend may add to it.
 func newControlCommand(action, done, short string, amend amendment) *cobra.Command {
-	var requests []*api.ControlRequest
-	cmd := &cobra.Command{
-		Use:               action + " TASK|JOB...",
-		Short:             short,
-		ValidArgsFunction: completeTasks,
-		Args: func(cmd *cobra.Command, args []string) (err error) {
-			requests, err = controlRequests(action, args)
-			return errors.Join(wantArgs(1, -1)(cmd, args), err)
-		},
-	}
-	return onGrid(cmd, func(c *client.Client, _ []string) error {
-		var failures []error
-		for _, req := range requests {
-			var send []client.File
-			if amend != nil {
-				var err error
-				if send, err = amend(req); err != nil {
-					return err
-				}
-			}
+	cmd := &cobra.Command{Use: action + " TASK|JOB...", Short: short}
+	cmd.Flags().Bool("yes", false, "do not ask before changing the tasks that a pattern or a state selects")
+	return onChosen(cmd, true, func(c *client.Client, chosen []choice, words []string) error {
+		if slices.ContainsFunc(words, api.IsNamePattern) {
+			cancelled, _ := cmd.Flags().GetBool("cancelled")
+			chosen = slices.DeleteFunc(chosen, func(one choice) bool { return one.status != nil && !affects(action, one.status, cancelled) })
+		}
+		if len(chosen) == 0 {
+			note(cmd, "None of these tasks has a job to %s.", action)
+			return nil
+		}
+		var amended api.ControlRequest
+		var send []client.File
+		var err error
+		if amend != nil {
+			send, err = amend(&amended)
+		}
+		if err != nil {
+			return err
+		} else if err := confirm(cmd, chosen, words, action == "rm"); err != nil {
+			return err
+		}
+		return forEach(cmd, controlRequests(action, chosen), func(req *api.ControlRequest) error {
+			proto.Merge(req, &amended)
 			resp, err := withNotes(cmd, c).Control(cmd.Context(), req, send)
 			if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok { // these commands have no --key
 				err = fmt.Errorf("%w\nIt may have taken effect: see `tess status %d`", unknown.Err, req.GetTask())
 			}
-			failures = append(failures, blameUsage(err))
-			if exitCode(err) == exitLater {
-				break
-			} else if err != nil {
-				continue
+			if err != nil {
+				return blameUsage(err)
 			}
 			note(cmd, "%s %s of task %d.", done, counted(resp.GetChanged(), "job"), req.GetTask())
 			warn(cmd, resp.GetWarnings())
 			if resp.GetRetryTask() != 0 {
 				fmt.Fprintln(cmd.OutOrStdout(), resp.GetRetryTask())
 			}
-		}
-		return errors.Join(failures...)
+			return nil
+		})
 	})
 }
 
+// affects reports whether an action could change a task, so that a pattern passes over those that it could not.
+func affects(action string, s *api.TaskStatus, cancelledToo bool) bool {
+	switch action {
+	case "cancel", "hold", "release":
+		return s.GetQueued()+s.GetRunning()+s.GetHeld() > 0
+	case "retry":
+		return s.GetFailed()+s.GetHeld() > 0 || cancelledToo && s.GetCancelled() > 0
+	default:
+		return true
+	}
+}
+
 // controlRequests gathers the jobs of each task into one request, so that a retry makes one task.
-func controlRequests(action string, args []string) ([]*api.ControlRequest, error) {
+func controlRequests(action string, chosen []choice) []*api.ControlRequest {
 	var requests []*api.ControlRequest
 	byTask := map[uint64]*api.ControlRequest{}
-	for _, arg := range args {
-		t, err := parseTarget(arg)
-		if err != nil {
-			return nil, err
-		}
+	for _, t := range chosen {
 		req, seen := byTask[t.task]
 		if !seen {
 			req = &api.ControlRequest{Action: action, Task: t.task}
@@ -132,7 +142,7 @@ func controlRequests(action string, args []string) ([]*api.ControlRequest, error
 		slices.Sort(req.Jobs)
 		req.Jobs = slices.Compact(req.Jobs)
 	}
-	return requests, nil
+	return requests
 }
 
 func warn(cmd *cobra.Command, warnings []string) {

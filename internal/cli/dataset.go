@@ -77,6 +77,9 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 		switch {
 		case len(tasks) > 0:
 			production := client.Production{Glob: *glob, Extend: *extend, AllowOverlap: *overlap, ReplaceMeta: *replace}
+			if tasks, err = numbered(cmd, tasks); err != nil {
+				return err
+			}
 			if production.Tasks, err = taskNumbers("from-task", tasks); err != nil {
 				return usageError{err}
 			}

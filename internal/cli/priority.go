@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,7 @@ import (
 )
 
 func newPriorityCommand() *cobra.Command {
-	req := &api.ControlRequest{Action: "priority"}
+	var priority int32
 	cmd := &cobra.Command{
 		Use:   "priority TASK N",
 		Short: "Put a task before or after your others",
@@ -30,7 +31,7 @@ It orders only your own waiting jobs. It stops none that runs, and takes nothing
 				return err
 			}
 			t, err := parseTarget(args[0])
-			if err != nil {
+			if err != nil && !isName(args[0]) {
 				return err
 			}
 			n, err := strconv.ParseInt(args[1], 10, 32)
@@ -40,16 +41,23 @@ It orders only your own waiting jobs. It stops none that runs, and takes nothing
 			case err != nil:
 				return fmt.Errorf("%q is not a priority: it is a whole number between -%d and %[2]d", args[1], api.MaxPriority)
 			}
-			req.Task, req.Priority = t.task, int32(n)
+			priority = int32(n)
 			return nil
 		},
 	}
 	cmd.Flags().SetInterspersed(false) // or -1 would be a flag
-	return onGrid(cmd, func(c *client.Client, _ []string) error {
-		resp, err := c.Control(cmd.Context(), req, nil)
-		if err == nil {
-			note(cmd, "Task %d has priority %d, with %s yet to start.", req.GetTask(), req.GetPriority(), counted(resp.GetChanged(), "job"))
+	return onGrid(cmd, func(c *client.Client, args []string) error {
+		chosen, err := new(selector).choose(cmd, c, args[:1])
+		if err != nil {
+			return err
 		}
-		return blameUsage(err)
+		chosen = slices.DeleteFunc(chosen, func(one choice) bool { return len(chosen) > 1 && !affects("hold", one.status, false) })
+		return forEach(cmd, chosen, func(one choice) error {
+			resp, err := c.Control(cmd.Context(), &api.ControlRequest{Action: "priority", Task: one.task, Priority: priority}, nil)
+			if err == nil {
+				note(cmd, "Task %d has priority %d, with %s yet to start.", one.task, priority, counted(resp.GetChanged(), "job"))
+			}
+			return blameUsage(err)
+		})
 	})
 }

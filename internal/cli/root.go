@@ -70,7 +70,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	if err == nil {
 		return 0
 	}
-	if !ran { // cobra refused the command's name, flags or arguments
+	if !ran && exitCode(err) != exitLater { // cobra refused the command's name, flags or arguments
 		err = usageError{err}
 	}
 	code := exitCode(err)

@@ -228,25 +228,32 @@ func remark(a *api.Attempt, earlier []*api.Attempt) string {
 
 func newWhyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "why TASK|JOB",
+		Use:   "why TASK|JOB...",
 		Short: "Say why a task or job waits or failed, and what would help",
 	}
 	asJSON := jsonFlag(cmd)
-	return onTarget(cmd, true, func(c *client.Client, t target, _ []string) error {
-		req := &api.WhyRequest{Task: t.task}
-		if t.isJob {
-			req.Job = &t.job
-		}
-		why, err := c.Tasks.Why(cmd.Context(), req)
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), why)
-		}
-		for _, line := range why.GetLines() {
-			fmt.Fprintln(cmd.OutOrStdout(), printable(line))
-		}
-		return nil
+	return onChosen(cmd, true, func(c *client.Client, chosen []choice, words []string) error {
+		return forEach(cmd, chosen, func(t choice) error {
+			req := &api.WhyRequest{Task: t.task}
+			if t.isJob {
+				req.Job = &t.job
+			}
+			why, err := c.Tasks.Why(cmd.Context(), req)
+			if err != nil {
+				return err
+			}
+			if *asJSON {
+				line := plainMessage(why)
+				line["task"] = t.task
+				return printJSON(cmd.OutOrStdout(), line)
+			}
+			if t.status != nil || len(words) > 1 {
+				fmt.Fprintln(cmd.OutOrStdout(), printable(strings.TrimSuffix(fmt.Sprintf("Task %s (%s)", t.target, t.status.GetName()), " ()")+":"))
+			}
+			for _, line := range why.GetLines() {
+				fmt.Fprintln(cmd.OutOrStdout(), printable(line))
+			}
+			return nil
+		})
 	})
 }

@@ -2,8 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -15,7 +18,7 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "status [TASK]",
+		Use:   "status [TASK...]",
 		Short: "Count a task's jobs by state, or list your tasks",
 		Long: `Count a task's jobs by state, following its retries. Without a task, list your tasks, newest first.
 
@@ -23,17 +26,29 @@ A task is queued, running, held, done (every job committed, or was left out by -
 A task over another's outputs counts as one job until it starts.
 
 Progress counts finished steps or entries, also of jobs that have yet to commit. The time left supposes that the task keeps its slots.`,
-		Args: wantArgs(0, 1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			return cmp.Or(wantArgs(0, -1)(cmd, args), checkTargets(cmd, args, false))
+		},
+		ValidArgsFunction: completeTasks,
 	}
 	asJSON := jsonFlag(cmd)
-	limit := cmd.Flags().Uint("limit", 0, "list only the newest `N` tasks (default 50, or all with --json)")
-	everyone := cmd.Flags().Bool("all-users", false, "list everyone's tasks; for admins")
-	return onTarget(cmd, false, func(c *client.Client, t target, _ []string) error {
-		tasks := c.ListTasks(cmd.Context(), *everyone)
-		if cmd.Flags().NArg() > 0 {
-			tasks = func(yield func(*api.TaskStatus, error) bool) { yield(c.Status(cmd.Context(), t.task)) }
+	limit := cmd.Flags().Uint("limit", 0, "list only the newest `N` tasks (default 50, or all with --json or a selection)")
+	var s selector
+	s.addStateFlag(cmd)
+	cmd.Flags().BoolVar(&s.everyone, "all-users", false, "list everyone's tasks; for admins")
+	return onGrid(cmd, func(c *client.Client, args []string) error {
+		tasks := c.ListTasks(cmd.Context(), s.everyone)
+		if len(args) == 0 && len(s.states) > 0 {
+			args = []string{"*"}
 		}
-		if *limit == 0 && !*asJSON {
+		if len(args) > 0 {
+			chosen, err := s.choose(cmd, c, args)
+			if err != nil {
+				return err
+			}
+			slices.SortFunc(chosen, func(a, b choice) int { return cmp.Compare(b.task, a.task) })
+			tasks = statusesOf(cmd.Context(), c, chosen)
+		} else if *limit == 0 && !*asJSON {
 			*limit = 50
 		}
 		var listed []*api.TaskStatus
@@ -57,6 +72,20 @@ Progress counts finished steps or entries, also of jobs that have yet to commit.
 		}
 		return printTasks(cmd, listed)
 	})
+}
+
+func statusesOf(ctx context.Context, c *client.Client, chosen []choice) iter.Seq2[*api.TaskStatus, error] {
+	return func(yield func(*api.TaskStatus, error) bool) {
+		for _, one := range chosen {
+			var err error
+			if one.status == nil {
+				one.status, err = c.Status(ctx, one.task)
+			}
+			if !yield(one.status, err) {
+				return
+			}
+		}
+	}
 }
 
 func printTasks(cmd *cobra.Command, tasks []*api.TaskStatus) error {

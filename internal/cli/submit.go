@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -113,6 +114,11 @@ func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile str
 	for _, text := range notes {
 		note(cmd, "note: %s", text)
 	}
+	for _, tasks := range []*list{&options.After, &options.InputTask} {
+		if *tasks, err = numbered(cmd, *tasks); err != nil {
+			return client.Submission{}, err
+		}
+	}
 	s, err := options.submission()
 	return s, cmp.Or(err, checkValues(s.Spec))
 }
@@ -154,7 +160,7 @@ func announce(cmd *cobra.Command, c *client.Client, task *api.SubmitResponse, er
 		return fmt.Errorf("submitted task %d, but could not print its id: %w", task.GetTask(), err)
 	}
 	if wait {
-		return waitFor(cmd, c, task.GetTask(), 0)
+		return waitSince(cmd, c, task.GetTask(), time.Now(), 0)
 	}
 	return nil
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,15 +12,14 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/units"
 )
 
 func newWaitCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "wait TASK",
-		Short: "Wait until a task has ended",
-		Long: `Wait until a task has ended, following its retries.
+		Use:   "wait TASK...",
+		Short: "Wait until tasks have ended",
+		Long: `Wait until each task has ended, following its retries. Of several, it waits for all, and then reports those that failed.
 
 Exits 0 only if every job committed, or --skip-failed covers those that did not; 1 if any other failed or was
 cancelled, or the task is held; and 75 at the timeout. It says what the result leaves out.
@@ -32,16 +29,18 @@ If the task is being delivered or exported, it exits 0 only once all is there an
 	var timeout units.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up after this `TIME`, such as 90m (default: never)")
 	cmd.Flags().Bool("progress", false, "print the progress on standard output, a line twice a second, for another program to show")
-	return onTarget(cmd, false, func(c *client.Client, t target, _ []string) error {
-		return waitFor(cmd, c, t.task, timeout)
+	return onChosen(cmd, false, func(c *client.Client, chosen []choice, _ []string) error {
+		since := time.Now()
+		return forEach(cmd, chosen, func(one choice) error { return waitSince(cmd, c, one.task, since, timeout) })
 	})
 }
 
-func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Duration) error {
+// waitSince gives up when the timeout, if there is one, has passed since a time.
+func waitSince(cmd *cobra.Command, c *client.Client, task uint64, since time.Time, timeout units.Duration) error {
 	ctx := cmd.Context()
 	if timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout.Std())
+		ctx, cancel = context.WithDeadline(ctx, since.Add(timeout.Std()))
 		defer cancel()
 	}
 	bar := newProgress(cmd.ErrOrStderr())
@@ -100,71 +99,4 @@ func noteLeftOut(cmd *cobra.Command, lineage *api.Lineage) {
 	if len(left) > few {
 		note(cmd, "  and %d more, which the manifest of tess get lists", lineage.Omissions()-few)
 	}
-}
-
-func newGetCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "get TASK DIR [GLOB...]",
-		Short: "Fetch a task's outputs",
-		Long: `Fetch and verify each committed job's outputs, stdout and stderr into DIR/JOB/, following retries.
-DIR/manifest.json lists each job's inputs, labels and files, which code made them, and what is missing or left out.
-
-Run it again to resume. A file gets its name only when it is whole, and a folder that holds another task is refused.`,
-		Args: wantArgs(2, -1),
-	}
-	globs := cmd.Flags().StringArray("glob", nil, "fetch only the files whose name, last element or folder fits this `GLOB`, where ** is any depth; may repeat, or follow DIR (default all)")
-	partial := cmd.Flags().Bool("partial", false, "fetch what there is of an incomplete task, instead of exiting 1")
-	equal := cmd.Flags().Bool("allow-equal-inputs", false, "fetch the results though two files of one dataset had the same bytes, and may be one file that was counted twice")
-	return onTarget(cmd, false, func(c *client.Client, t target, rest []string) error {
-		const fewResults = 20
-		var status *api.TaskStatus
-		started := func(s *api.TaskStatus) { status = s }
-		var labelled []string
-		bar, fetched := newProgress(cmd.ErrOrStderr()), 0
-		result, err := c.Get(cmd.Context(), t.task, rest[0], client.GetOptions{Partial: *partial, AllowEqualInputs: *equal, Globs: append(*globs, rest[1:]...), Started: started, Progress: func(job client.ManifestJob) {
-			fetched++
-			bar.show(fetched, int(status.GetCommitted()), fmt.Sprintf("%d of %d jobs fetched", fetched, status.GetCommitted()))
-			if len(job.Labels) > 0 && fetched <= fewResults {
-				labelled = append(labelled, filepath.Join(rest[0], fmt.Sprint(job.Job))+"/  "+strings.TrimSpace(job.Dataset+" "+pairs(job.Labels)))
-			}
-		}})
-		bar.clear()
-		if errors.Is(err, client.ErrIncomplete) {
-			return fmt.Errorf("%w\nSee tess why %d, or add --partial to fetch what there is", err, t.task)
-		} else if err != nil {
-			return withEqualAdvice(err)
-		}
-		note(cmd, "Fetched %s (%s) into %s.", counted(result.Jobs, "job"), humanBytes(result.Bytes), rest[0])
-		for _, line := range labelled {
-			if fetched <= fewResults {
-				note(cmd, "  %s", line)
-			}
-		}
-		if original := status.GetRetryOf(); original != 0 {
-			note(cmd, "These are only the jobs that were retried: tess get %d fetches the whole task.", original)
-		} else {
-			noteLeftOut(cmd, result.Lineage)
-		}
-		for _, sentence := range results.MixedCode(result.Lineage) {
-			note(cmd, "%s", sentence)
-		}
-		warn(cmd, results.CountedCopies(result.Lineage))
-		if result.Cut > 0 {
-			note(cmd, "Cut: the middle of the logs of %s, which passed the grid's max_log. Have the program write large results to a file.", counted(result.Cut, "job"))
-		}
-		if result.Resumed > 0 {
-			noteResumed(cmd, counted(result.Resumed, "job"))
-		}
-		if result.Missing > 0 {
-			note(cmd, "Missing: %s, listed in %s.", counted(result.Missing, "job"), filepath.Join(rest[0], client.ManifestName))
-		}
-		return nil
-	})
-}
-
-func withEqualAdvice(err error) error {
-	if errors.Is(err, client.ErrEqualInputs) {
-		return fmt.Errorf("%w\nAdd the dataset again with only one of them, or add --allow-equal-inputs if both are meant to count", err)
-	}
-	return err
 }

@@ -23,7 +23,7 @@ func TestATimeoutIsNoFailureThoughTheGridNeverAnswered(t *testing.T) {
 	cmd := &cobra.Command{}
 	cmd.SetContext(t.Context())
 	cmd.SetErr(io.Discard)
-	if err := waitFor(cmd, c, 1, units.Duration(200*time.Millisecond)); exitCode(err) != exitLater {
+	if err := waitSince(cmd, c, 1, time.Now(), units.Duration(200*time.Millisecond)); exitCode(err) != exitLater {
 		t.Errorf("exit %d: %v", exitCode(err), err)
 	}
 }

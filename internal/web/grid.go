@@ -101,6 +101,7 @@ func newRegionView(r *api.RegionState, series [buckets]bucket, times axis) regio
 			origin, served = origin+b.OriginBytes, served+b.ServedBytes
 		}
 	}
+	carryMisses(&series)
 	mean := func(class string, top float64, sum func(bucket) float64) layer {
 		return layer{class, area(series, func(b bucket) float64 { return sum(b) / b.Samples / top })}
 	}
@@ -125,6 +126,17 @@ func newRegionView(r *api.RegionState, series [buckets]bucket, times axis) regio
 			{"idle", area(series, func(b bucket) float64 { return min(b.ServedBytes, 1) })},
 			{"hit", area(series, func(b bucket) float64 { return 1 - b.OriginBytes/b.ServedBytes })},
 		}, figures(series, bucket.hits), times},
+	}
+}
+
+// carryMisses moves bytes that were fetched ahead of their readers to the later buckets that served them.
+func carryMisses(series *[buckets]bucket) {
+	ahead := 0.0
+	for i := range series {
+		b := &series[i]
+		ahead += b.OriginBytes
+		b.OriginBytes = min(ahead, b.ServedBytes)
+		ahead -= b.OriginBytes
 	}
 }
 

@@ -213,10 +213,9 @@ func actions(s *api.TaskStatus, job *uint32) (all []action) {
 	return all
 }
 
-func jobActions(task uint64, job client.Job) []action {
-	s := &api.TaskStatus{Task: task}
+func jobActions(task, retryOf uint64, job client.Job) []action {
+	s := &api.TaskStatus{Task: task, RetryOf: retryOf}
 	switch job.GetState() {
-	case client.Committed:
 	case client.Failed:
 		s.Failed = 1
 	case client.Cancelled:

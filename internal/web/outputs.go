@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"example.org/tess/api"
@@ -70,7 +71,11 @@ func outputsView(ctx context.Context, v visit) (page, error) {
 		listing.Go(func() { job.list(ctx, v, int(file), most) })
 	}
 	listing.Wait()
-	return page{Title: fmt.Sprint("Outputs of task ", task), Tab: "tasks", View: view}, nil
+	p := page{Title: fmt.Sprint("Outputs of task ", task), Tab: "tasks", View: view}
+	if shown.GetStatus().GetState() != client.Done || slices.ContainsFunc(view.Jobs, func(j *jobOutputs) bool { return j.Problem != "" }) {
+		p.Refresh = 10 // less often than the others, since it asks the stores
+	}
+	return p, nil
 }
 
 func (o *jobOutputs) list(ctx context.Context, v visit, from, most int) {

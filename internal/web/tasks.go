@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/acarl005/stripansi"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
@@ -87,6 +88,7 @@ func taskView(ctx context.Context, v visit) (page, error) {
 		Found         *jobLink // of another task
 		State, Search string
 		Actions       []action
+		RetryNeeds    *api.Needs // of its last retry, if those differ
 	}
 	view.Search = strings.TrimSpace(v.query.Get("q"))
 	var err error
@@ -106,6 +108,15 @@ func taskView(ctx context.Context, v visit) (page, error) {
 		view.Jobs, err = v.Tasks.Jobs(ctx, &api.JobsRequest{Task: id, State: view.State, From: uint32(from), Limit: jobsShown, Search: view.Search})
 		return err
 	})
+	if retries := status.GetRetries(); len(retries) > 0 {
+		group.Go(func() error {
+			last, _ := v.Tasks.Show(ctx, &api.ShowRequest{Task: retries[len(retries)-1]}) // it may have been removed
+			if needs := last.GetSpec().GetNeeds(); !proto.Equal(needs.GetResources(), view.GetSpec().GetNeeds().GetResources()) {
+				view.RetryNeeds = needs
+			}
+			return nil
+		})
+	}
 	// A job that is asked for by its number comes first, however far down the task it is.
 	if number, err := strconv.ParseUint(strings.TrimPrefix(strings.ReplaceAll(view.Search, ",", ""), fmt.Sprint(id, ".")), 10, 32); err == nil && from == 0 {
 		group.Go(func() error {
@@ -147,6 +158,7 @@ func jobView(ctx context.Context, v visit) (page, error) {
 	}
 	view := struct {
 		Task    uint64
+		RetryOf uint64
 		Job     client.Job
 		Shown   *api.Attempt
 		Number  int // of that, from 1
@@ -155,13 +167,14 @@ func jobView(ctx context.Context, v visit) (page, error) {
 		Why     *api.WhyResponse
 		Older   bool // the log is not the one that the page shows by itself
 		Actions []action
-	}{Task: task, Job: job, Actions: jobActions(task, job)}
-	if len(view.Actions) > 0 {
+	}{Task: task, Job: job}
+	if job.GetState() != client.Committed {
 		shown, err := v.Tasks.Show(ctx, &api.ShowRequest{Task: task})
 		if err != nil {
 			return page{}, err
-		} else if !frontend.MayControl(v.who, shown.GetStatus().GetUser()) {
-			view.Actions = nil
+		}
+		if view.RetryOf = shown.GetStatus().GetRetryOf(); frontend.MayControl(v.who, shown.GetStatus().GetUser()) {
+			view.Actions = jobActions(task, view.RetryOf, job)
 		}
 	}
 	// The page stays with the first live log, and does not start again when a racer does.

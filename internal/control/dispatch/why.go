@@ -183,7 +183,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("a job that reads a small part of each file starts sooner with --stream")
 	}
 	if w.Start > 0 && w.FitFree == 0 {
-		say("it should start within about %s, and sooner if your share is low", human(w.Start))
+		say("the queue and its data need about %s, or less if your share is low; it then waits for a running job to end", human(w.Start))
 	}
 	return lines
 }

@@ -16,6 +16,7 @@ import (
 const (
 	tasksSearched = 20_000
 	itemsSearched = 200_000
+	longestSearch = 1000 // in bytes
 )
 
 // A search is the words that a task or job must all have.
@@ -27,15 +28,24 @@ func newSearch(text string) search {
 	return words[:min(len(words), mostWords)]
 }
 
-// finds reports whether each word is one of exact, or is in one of texts.
+// finds reports whether each word is one of exact, or is in one of texts, or is a pattern that one fits.
 func (s search) finds(exact, texts []string) bool {
 	return !slices.ContainsFunc(s, func(word string) bool {
-		return !slices.Contains(exact, word) && !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(strings.ToLower(text), word) })
+		return !slices.Contains(exact, word) && !slices.ContainsFunc(texts, func(text string) bool {
+			text = strings.ToLower(text)
+			return strings.Contains(text, word) || api.IsNamePattern(word) && api.NameFits(word, text)
+		})
 	})
 }
 
-func (s search) findsTask(r pebble.Reader, status *api.TaskStatus) (bool, error) {
-	exact, texts := []string{strconv.FormatUint(status.GetTask(), 10), status.GetState()}, []string{status.GetName(), status.GetUser()}
+func (s search) findsTask(r pebble.Reader, status *api.TaskStatus, byUser bool) (bool, error) {
+	exact, texts := []string{strconv.FormatUint(status.GetTask(), 10)}, []string{status.GetName()}
+	if status.GetRetryOf() == 0 {
+		exact = append(exact, status.GetState())
+	}
+	if byUser {
+		texts = append(texts, status.GetUser())
+	}
 	if s.finds(exact, texts) {
 		return true, nil
 	}

@@ -85,6 +85,9 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 			return nil, record.Refuse(record.ErrDenied, "only an admin may list every user's tasks")
 		}
 	}
+	if max(len(req.GetName()), len(req.GetSearch())) > longestSearch {
+		return nil, invalid("a name or a search has at most %d bytes", longestSearch)
+	}
 	list, err := frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.ListTasksResponse, error) {
 		resp, statuses := &api.ListTasksResponse{}, queue.NewStatuses(r)
 		wanted, seen := newSearch(req.GetSearch()), 0
@@ -98,7 +101,10 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 			if err != nil {
 				return false, err
 			}
-			found, err := wanted.findsTask(r, s)
+			if req.GetName() != "" && !api.NameFits(req.GetName(), s.GetName()) {
+				return true, nil
+			}
+			found, err := wanted.findsTask(r, s, req.GetAllUsers())
 			if found {
 				resp.Tasks = append(resp.Tasks, svc.withRunTime(s))
 			}
