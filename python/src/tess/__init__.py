@@ -9,6 +9,7 @@ The package drives the `tess` command, and finds the grid as that does.
 import importlib
 from typing import TYPE_CHECKING
 
+from tess.campaigns import tasks
 from tess.chunk import Chunk
 from tess.command import Error, Unavailable, Unchecked, UsageError
 from tess.joins import Concat, Max, Min, Same, Sum, plain
@@ -31,4 +32,4 @@ def __getattr__(name: str) -> object:
 
 __all__ = ["Chunk", "Concat", "Error", "Executor", "MapTask", "Max", "Min", "Options", "Partial", "Same", "Sum", "Task"]
 __all__ += ["TaskFailed", "Unavailable", "Unchecked", "UsageError", "get", "map", "merge", "plain", "steps", "submit"]
-__all__ += ["wait"]
+__all__ += ["tasks", "wait"]
