@@ -124,7 +124,7 @@ func (s *selector) find(cmd *cobra.Command, c *client.Client, word string) (foun
 	}
 	tasks, err := c.Named(cmd.Context(), word, s.everyone)
 	if err == nil && len(tasks) == 0 && word != "*" {
-		err = fmt.Errorf("you have no task named %q: see `tess status`", word)
+		err = usagef("%q is neither a task's number nor the name of any of yours: see `tess status`", word)
 	}
 	for _, task := range tasks {
 		found = append(found, choice{target{task: task.GetTask()}, task})

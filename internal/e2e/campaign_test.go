@@ -46,7 +46,7 @@ func TestNamesPatternsAndStatesSelectTasks(t *testing.T) {
 	lists(waiting+" "+good, "*/dy", good)
 	lists(bad, "--state", "failed")
 	lists("", "ul17/*", "--state", "failed,done")
-	ends(1, `no task named "ul18"`, "status", "ul18")
+	ends(2, "nor the name of any", "status", "ul18")
 	ends(2, "a task is one of", "cancel", "--state", "committed")
 	ends(2, "--state is empty", "cancel", "*", "--state", "")
 	ends(0, "Task "+bad+" (ul18/../tt bar)", "why", "ul18/*", "--state", "failed")
