@@ -1877,8 +1877,10 @@ type ListTasksRequest struct {
 	Before   uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`                     // tasks come newest first; 0 starts at the newest
 	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Words that must each be the task's number or state, or be in its name, user, datasets or sweeps, whatever their case.
+	// A word with * or ? must fit the whole name. A state does not find retries, since the first task has the state that counts.
 	// A search reads a bounded number of tasks, so a page may be short, or empty, before the last.
 	Search        string `protobuf:"bytes,20,opt,name=search,proto3" json:"search,omitempty"`
+	Name          string `protobuf:"bytes,21,opt,name=name,proto3" json:"name,omitempty"` // only tasks whose whole name fits this, in which * is any text and ? one character
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1937,6 +1939,13 @@ func (x *ListTasksRequest) GetLimit() uint32 {
 func (x *ListTasksRequest) GetSearch() string {
 	if x != nil {
 		return x.Search
+	}
+	return ""
+}
+
+func (x *ListTasksRequest) GetName() string {
+	if x != nil {
+		return x.Name
 	}
 	return ""
 }
@@ -5754,12 +5763,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fentries_done\x18\x9a\x01 \x01(\x04R\ventriesDone\x12\x14\n" +
 	"\x05per_s\x18\x9b\x01 \x01(\x01R\x04perS\x12\x1b\n" +
 	"\bretrying\x18\x9c\x01 \x01(\rR\bretryingB\b\n" +
-	"\x06_eta_s\"u\n" +
+	"\x06_eta_s\"\x89\x01\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06search\x18\x14 \x01(\tR\x06search\"_\n" +
+	"\x06search\x18\x14 \x01(\tR\x06search\x12\x12\n" +
+	"\x04name\x18\x15 \x01(\tR\x04name\"_\n" +
 	"\x11ListTasksResponse\x12)\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x13.tess.v1.TaskStatusR\x05tasks\x12\x1f\n" +
 	"\vnext_before\x18\x02 \x01(\x04R\n" +
