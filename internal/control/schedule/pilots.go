@@ -105,6 +105,6 @@ func (s *Scheduler) Recall(name string, used float64) {
 func (s *Scheduler) RecallRuns(task uint64, finished int, seconds float64) {
 	if t := s.tasks[task]; t != nil {
 		s.state.Forecast.Recall(&t.RunTimes, finished, seconds)
-		t.Begun = max(t.Begun, t.RunTimes.Finished)
+		t.Begun = max(t.Begun, int(t.RunTimes.Finished))
 	}
 }

@@ -236,7 +236,7 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 		s.stager.Ended(j, j.RanIn)
 	}
 	if finished != nil && finished.Computed > 0 && !j.Copies() {
-		s.state.Learn(r, j.Done+finished.Computed, forecast.Finished)
+		s.state.Learn(r, forecast.Shown{Seconds: j.Done + finished.Computed, Part: 1, Stage: forecast.Finished})
 		s.learn(j, finished)
 		if j.Share < 1 {
 			s.state.Start += (min(max(r.Held-finished.Computed, 0), s.state.Config.Lease) - s.state.Start) / 32

@@ -71,7 +71,7 @@ func (c *curve) outlasted(bin, chance float64) float64 {
 func (m *Model) fit(t *Task, variance float64) (shown lesson) {
 	const medians, margin = 2 * reach, 24
 	low, high := int32(t.centre)-margin, int32(t.centre)+margin
-	settled := t.samples > 0 // none runs, so it goes by what was measured alone, and passes no wrong prior on
+	settled := t.Finished > 0.5 // none runs, so it goes by what was measured alone, and passes no wrong prior on
 	for _, c := range t.tallies {
 		settled = settled && c.n[AtLeast] == 0
 		if high = max(high, c.bin+margin/2); c.n[Heading]+c.n[Finished] > 0 {
@@ -92,7 +92,7 @@ func (m *Model) fit(t *Task, variance float64) (shown lesson) {
 			sh, sum := &shapes[k], plain+usual[k]
 			for _, c := range t.tallies {
 				i := offset(c.bin, median)
-				sum += float64(c.n[AtLeast])*sh.logBeyond[i] + float64(c.n[Heading]+c.n[Finished])*sh.logsIn[i]
+				sum += c.n[AtLeast]*sh.logBeyond[i] + (c.n[Heading]+c.n[Finished])*sh.logsIn[i]
 			}
 			odds[median-low][k], best = sum, max(best, sum)
 		}

@@ -40,7 +40,7 @@ func (t *Task) size(j Job) float64 {
 
 // Task is what a task's jobs have shown. Its times are those of whole jobs like its first, on an average machine.
 type Task struct {
-	Finished int
+	Finished float64 // jobs, of which a piece is its share
 	ran      float64 // their total run time
 	foretold float64 // their total size
 	tallies  []tally // in the order of their bins
@@ -66,23 +66,34 @@ const (
 	Finished       // it took so long
 )
 
-// A tally counts the samples of one bin, by their stages.
+// Shown is what a run says of its job's length. It counts for as much of the job as it rests on, since a small part is mostly its start.
+type Shown struct {
+	Seconds float64 // of the whole job
+	Part    float64 // of the job, that this was worked out from
+	Stage   Stage
+}
+
+// LeastPart is the least of a job that shows how long all of it takes.
+const LeastPart = 1.0 / 64
+
+// grains is how many parts of a job are told apart. Sums of those are exact, so a sample can be taken back.
+const grains = 1 << 16
+
+// A tally sums the parts of one bin's samples, by their stages.
 type tally struct {
 	bin int32
-	n   [Finished + 1]int32
+	n   [Finished + 1]float64
 }
 
 // A Sample is what one run has added to its task. The zero Sample is nothing.
 type Sample struct {
 	bin   int32
+	part  float32
 	stage Stage
 }
 
-// Counts reports whether s is something.
-func (s Sample) Counts() bool { return s.stage != none }
-
-func (t *Task) count(s Sample, n int32) {
-	if !s.Counts() {
+func (t *Task) count(s Sample, n int) {
+	if s.stage == none {
 		return
 	}
 	at, found := slices.BinarySearchFunc(t.tallies, s.bin, func(c tally, bin int32) int { return cmp.Compare(c.bin, bin) })
@@ -92,8 +103,8 @@ func (t *Task) count(s Sample, n int32) {
 	if t.news++; !found && at == len(t.tallies)-1 { // the longest says most
 		t.news += t.samples / refits
 	}
-	t.tallies[at].n[s.stage] += n
-	if t.samples += int(n); t.tallies[at].n == [Finished + 1]int32{} {
+	t.tallies[at].n[s.stage] += float64(n) * float64(s.part)
+	if t.samples += n; t.tallies[at].n == [Finished + 1]float64{} {
 		t.tallies = slices.Delete(t.tallies, at, at+1)
 	}
 }
@@ -113,14 +124,14 @@ type Model struct {
 // Typical is the mean run time of recent jobs.
 func (m *Model) Typical() float64 { return m.typical.or(m.Default) }
 
-// Note replaces a run's sample with what it has shown now, in seconds of a whole job. It reports whether that is news.
-func (m *Model) Note(t *Task, s *Sample, j Job, seconds float64, stage Stage) bool {
+// Note replaces a run's sample with what it has shown now. It reports whether that is news.
+func (m *Model) Note(t *Task, s *Sample, j Job, shown Shown) bool {
 	m.update(t, j)
-	seconds = plausible(seconds)
-	now := Sample{int32(math.Round(binOf(seconds / t.size(j)))), stage}
+	seconds, part, stage := plausible(shown.Seconds), shown.Part, shown.Stage
+	now := Sample{int32(math.Round(binOf(seconds / t.size(j)))), float32(math.Ceil(part*grains) / grains), stage}
 	if stage == Finished {
-		m.typical.add(seconds)
-		t.Finished, t.ran, t.foretold = t.Finished+1, t.ran+seconds, t.foretold+t.size(j)
+		m.typical.add(seconds, part)
+		t.Finished, t.ran, t.foretold = t.Finished+part, t.ran+part*seconds, t.foretold+part*t.size(j)
 	}
 	if now == *s {
 		return false
@@ -145,8 +156,8 @@ func (t *Task) Drop(s *Sample) {
 func (m *Model) Recall(t *Task, finished int, seconds float64) {
 	if t.Finished == 0 && finished > 0 && seconds > 0 {
 		mean := plausible(seconds / float64(finished))
-		t.Finished, t.ran = finished, mean*float64(finished)
-		m.typical.add(mean)
+		t.Finished, t.ran = float64(finished), mean*float64(finished)
+		m.typical.add(mean, 1)
 	}
 }
 
@@ -159,9 +170,9 @@ func (m *Model) update(t *Task, j Job) {
 		t.first = j
 	}
 	if t.Finished > 0 && t.foretold == 0 { // they were recalled, and are taken to have been like this one
-		t.foretold = float64(t.Finished) * t.size(j)
+		t.foretold = t.Finished * t.size(j)
 		for i := range int32(min(t.Finished, 15)) { // their spread is not known, so they count as few, and lie a little apart
-			t.count(Sample{int32(math.Round(binOf(t.ran/t.foretold))) + (i+2)%5 - 2, Finished}, 1)
+			t.count(Sample{int32(math.Round(binOf(t.ran/t.foretold))) + (i+2)%5 - 2, 1, Finished}, 1)
 		}
 	}
 	fresh := t.mean > 0 && t.news <= t.samples/refits
@@ -181,20 +192,25 @@ func (m *Model) update(t *Task, j Job) {
 
 	// The first jobs to finish are the shortest, so those that run count too.
 	if t.mean = timeOf(t.centre); t.Finished > 0 {
-		t.mean = t.ran / t.foretold
+		t.mean = Extend(t.ran/t.foretold, t.Finished, t.mean)
 	}
-	sum, n := t.mean*float64(t.Finished), float64(t.Finished)
+	sum, n := t.mean*t.Finished, t.Finished
 	for _, c := range t.tallies {
 		imputed := timeOf(t.curve.outlasted(float64(c.bin), 0.5))
 		if imputed < t.mean*timeOf(1) { // the curve cannot tell them apart
 			imputed = t.mean
 		}
-		sum += float64(c.n[AtLeast]) * imputed
-		sum, n = sum+float64(c.n[Heading])*timeOf(float64(c.bin)), n+float64(c.n[AtLeast]+c.n[Heading])
+		sum += c.n[AtLeast] * imputed
+		sum, n = sum+c.n[Heading]*timeOf(float64(c.bin)), n+c.n[AtLeast]+c.n[Heading]
 	}
 	if n > 0 {
-		t.mean = sum / n
+		t.mean = Extend(sum/n, n, t.mean)
 	}
+}
+
+// Extend returns the length of a job, of which a part has shown so many seconds for the whole. What it lacks of LeastPart is taken to be as expected.
+func Extend(seconds, part, expected float64) float64 {
+	return expected + (seconds-expected)*min(part/LeastPart, 1)
 }
 
 // Length returns a job's expected time from start to end.
@@ -214,7 +230,7 @@ func (m *Model) Outlasts(t *Task, j Job, lasted, chance float64) float64 {
 // Usual returns the median length of t's finished jobs, if they were like j, and the deviation of their logarithms as the
 // lower half has it. Unlike the curve, neither is moved by jobs that hang. If none has finished, it is what other tasks suggest.
 func (t *Task) Usual(j Job) (median, deviation float64) {
-	var all, below int32
+	var all, below float64
 	for _, c := range t.tallies {
 		all += c.n[Finished]
 	}
@@ -233,11 +249,14 @@ func (t *Task) Usual(j Job) (median, deviation float64) {
 // mean is an average that forgets: it weighs the last hundred or so samples.
 type mean struct{ sum, n float64 }
 
-func (m *mean) add(x float64) { m.sum, m.n = m.sum*0.99+x, m.n*0.99+1 }
+func (m *mean) add(x, weight float64) {
+	kept := 1 - weight/100
+	m.sum, m.n = m.sum*kept+weight*x, m.n*kept+weight
+}
 
 func (m *mean) or(fallback float64) float64 {
 	if m.n == 0 {
 		return fallback
 	}
-	return m.sum / m.n
+	return Extend(m.sum/m.n, m.n, fallback)
 }

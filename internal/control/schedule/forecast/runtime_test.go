@@ -9,7 +9,7 @@ import (
 
 func finish(m *Model, t *Task, j Job, lengths ...float64) {
 	for _, seconds := range lengths {
-		m.Note(t, &Sample{}, j, seconds, Finished)
+		m.Note(t, &Sample{}, j, Shown{seconds, 1, Finished})
 	}
 }
 
@@ -35,7 +35,7 @@ func TestJobsThatStillRunLengthenTheForecast(t *testing.T) {
 	m, task, running := &Model{Default: 600}, &Task{}, make([]Sample, 10)
 	finish(m, task, Job{}, alike(20, 100)...)
 	for i := range running {
-		m.Note(task, &running[i], Job{}, 2000, AtLeast)
+		m.Note(task, &running[i], Job{}, Shown{2000, 1, AtLeast})
 	}
 	if mean, tail := m.Length(task, Job{}), m.Outlasts(task, Job{}, 0, 0.1); mean < (20*100+10*2000)/30 || tail < 2000 {
 		t.Errorf("the mean is %.0f s, and one in ten takes %.0f", mean, tail)
@@ -54,7 +54,7 @@ func TestJobsThatStillRunLengthenTheForecast(t *testing.T) {
 func TestOneJobThatIsCutShortDoesNotMakeTheManyThatRunShort(t *testing.T) {
 	m, task := &Model{Default: 600}, &Task{}
 	for range 20 {
-		m.Note(task, &Sample{}, Job{}, 2000, AtLeast)
+		m.Note(task, &Sample{}, Job{}, Shown{2000, 1, AtLeast})
 	}
 	if finish(m, task, Job{}, 100); m.Length(task, Job{}) < 2000 {
 		t.Errorf("the mean is %.0f s", m.Length(task, Job{}))
@@ -69,7 +69,7 @@ func TestTheShortTasksThatFinishFirstDoNotDiscreditEstimates(t *testing.T) {
 			if i%2 == 0 || i%20 == 1 {
 				finish(m, task, j, 100)
 			} else {
-				m.Note(task, &Sample{}, j, 2000, AtLeast)
+				m.Note(task, &Sample{}, j, Shown{2000, 1, AtLeast})
 			}
 		}
 	}
@@ -86,7 +86,7 @@ func TestNoInputMakesAForecastThatIsNoNumber(t *testing.T) {
 		m.Recall(task, r.IntN(3), wild())
 		for range 12 {
 			j, run, stage := Job{wild(), r.Int64N(2) << r.IntN(62)}, &runs[r.IntN(len(runs))], AtLeast+Stage(r.IntN(3))
-			if m.Note(task, run, j, wild(), stage); stage == Finished {
+			if m.Note(task, run, j, Shown{wild(), []float64{1e-9, 0.3, 1}[r.IntN(3)], stage}); stage == Finished {
 				task.Drop(run)
 			}
 			e := m.Evidence(task, j, wild(), stage)
@@ -131,10 +131,10 @@ func BenchmarkATasksLife(b *testing.B) {
 			for b.Loop() {
 				task, runs := &Task{}, make([]Sample, jobs)
 				for i := range runs {
-					m.Note(task, &runs[i], Job{}, 50, AtLeast)
+					m.Note(task, &runs[i], Job{}, Shown{50, 1, AtLeast})
 				}
 				for i := range runs {
-					m.Note(task, &runs[i], Job{}, lengths[i], Finished)
+					m.Note(task, &runs[i], Job{}, Shown{lengths[i], 1, Finished})
 				}
 			}
 		})

@@ -87,7 +87,7 @@ func (m *Matcher) Confines(j *state.Job) bool {
 func unsavedTime(j *state.Job) float64 {
 	length, t := float64(j.Length), j.Task
 	// The first of a task's jobs to finish are its shortest, so until most have, its user's word counts, or else how long the others have run.
-	if 2*t.RunTimes.Finished <= t.Begun {
+	if 2*t.RunTimes.Finished <= float64(t.Begun) {
 		length = max(length, cmp.Or(j.Features.Estimate, t.LongestRun)*float64(j.Share)-j.Done)
 	}
 	switch {

@@ -127,28 +127,25 @@ func (v *Run) steps() (done, present float64) {
 }
 
 // shown is how long v's unit takes on its machine, as far as its pilot's last word shows that.
-func (s *Grid) shown(v *Run) (seconds float64, stage forecast.Stage) {
-	done, present := v.steps()
-	if present == 1 {
-		return v.Job.Done + v.computed(s.Now-v.Started), forecast.AtLeast
+// Only finished steps give a pace, since a program may have been handed many steps at once.
+func (s *Grid) shown(v *Run) forecast.Shown {
+	spent := v.Job.Done + v.computed(s.Now-v.Started)
+	if done, _ := v.steps(); done > v.skipped {
+		return forecast.Shown{Seconds: max(spent, v.stepAt/(done-v.skipped)), Part: done - v.skipped, Stage: forecast.Heading}
 	}
-	least := (v.Job.Done + v.computed(v.heard)) / (done - v.skipped + present)
-	if done <= v.skipped {
-		return least, forecast.AtLeast
-	}
-	return max(least, v.stepAt/(done-v.skipped)), forecast.Heading
+	return forecast.Shown{Seconds: spent, Part: 1, Stage: forecast.AtLeast}
 }
 
-// Learn tells the forecast and v's machine that v's unit takes so long there. A small piece is mostly its start, so it counts only where nothing else is known.
-func (s *Grid) Learn(v *Run, seconds float64, stage forecast.Stage) {
-	j, times := v.Job, &v.Job.Task.RunTimes
-	if j.Share <= 0 || j.Merge() || j.Copies() || j.Share <= 0.25 && times.Finished > 0 && !v.sample.Counts() {
+// Learn tells the forecast and v's machine what v has shown of its unit there.
+func (s *Grid) Learn(v *Run, unit forecast.Shown) {
+	j, times, share := v.Job, &v.Job.Task.RunTimes, float64(v.Job.Share)
+	if share <= 0 || j.Merge() || j.Copies() {
 		return
 	}
-	whole, speed := seconds/float64(j.Share), s.Speed(v.Pilot)
-	compares := j.Done == 0 && times.Finished >= forecast.Peers && s.Whole(j)*float64(j.Share) > s.Config.Lease // a short run is mostly its start
-	if s.Forecast.Note(times, &v.sample, j.Features, whole*speed, stage) && compares {
-		s.testify(v, s.Forecast.Evidence(times, j.Features, whole, stage))
+	whole := forecast.Shown{Seconds: unit.Seconds / share * s.Speed(v.Pilot), Part: unit.Part * share, Stage: unit.Stage}
+	compares := j.Done == 0 && times.Finished >= forecast.Peers && s.Whole(j)*share > s.Config.Lease // a short run is mostly its start
+	if s.Forecast.Note(times, &v.sample, j.Features, whole) && compares {
+		s.testify(v, s.Forecast.Evidence(times, j.Features, unit.Seconds/share, unit.Stage))
 	}
 }
 
@@ -166,7 +163,7 @@ const mostLong = 4096
 // GivesUpSteps passes on to the rest of v's job how long that has proved to be, if it is long.
 func (s *Grid) GivesUpSteps(v *Run) {
 	j, t := v.Job, v.Job.Task
-	if whole := s.length(v, 0.5) / float64(j.Share); whole > 1.5*s.Whole(j) && len(t.long) < mostLong {
+	if whole := forecast.Extend(s.length(v, 0.5)/float64(j.Share), float64(j.Share), s.Whole(j)); whole > 1.5*s.Whole(j) && len(t.long) < mostLong {
 		if t.long == nil {
 			t.long = map[uint32]float32{}
 		}
@@ -176,11 +173,11 @@ func (s *Grid) GivesUpSteps(v *Run) {
 
 // length is the work of all v's unit that it exceeds with some chance, or with one in two is expected to have.
 func (s *Grid) length(v *Run, chance float64) float64 {
-	seconds, stage := s.shown(v)
-	had := v.Job.Done + (seconds-v.Job.Done)*s.Speed(v.Pilot)
+	shown, share := s.shown(v), float64(v.Job.Share)
+	had := v.Job.Done + (shown.Seconds-v.Job.Done)*s.Speed(v.Pilot)
 	switch {
-	case stage == forecast.Heading:
-		return had
+	case shown.Stage == forecast.Heading:
+		return forecast.Extend(had, shown.Part*share, s.Whole(v.Job)*share)
 	case chance == 0.5:
 		return had + s.expected(v.Job, had)
 	}
@@ -202,8 +199,8 @@ func (s *Grid) Ahead(v *Run, chance float64) float64 {
 
 // Review learns from a listed run, and brings what it has left up to date.
 func (s *Grid) Review(v *Run) {
-	if seconds, stage := s.shown(v); seconds > s.Whole(v.Job)*float64(v.Job.Share)/4 || stage == forecast.Heading { // any less is no news
-		s.Learn(v, seconds, stage)
+	if shown := s.shown(v); shown.Seconds > s.Whole(v.Job)*float64(v.Job.Share)/4 || shown.Stage == forecast.Heading { // any less is no news
+		s.Learn(v, shown)
 	}
 	speed := s.Speed(v.Pilot)
 	if had := v.Job.Done + v.computed(s.Now-v.Started)*speed; had > s.longest {
@@ -233,8 +230,7 @@ func (p Prospect) Sound() Prospect {
 
 // Improbable reports whether v has lasted longer than its task's spread explains.
 func (s *Grid) Improbable(v *Run) bool {
-	seconds, _ := s.shown(v)
-	return seconds*s.Speed(v.Pilot) > s.Beyond(v.Job, 0, s.Weights.Risk)
+	return s.shown(v).Seconds*s.Speed(v.Pilot) > s.Beyond(v.Job, 0, s.Weights.Risk)
 }
 
 // Restart is how long another attempt of v may wait for its inputs: as long as v has, or less if r is less crowded than v's region was.

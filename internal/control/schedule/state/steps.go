@@ -225,7 +225,7 @@ func (j *Job) Piece(first, end uint32) spec.Job {
 // Shortest is the least run time that is worth starting a piece of j for. Someone may be waiting for a small task, and
 // its length may be a mere guess, so that goes by the job.
 func (s *Grid) Shortest(j *Job) float64 {
-	if j.Task.Small() && j.Task.RunTimes.Finished < int(j.Task.Jobs) || j.Task.Jobs == 1 {
+	if j.Task.Small() && j.Task.RunTimes.Finished < float64(j.Task.Jobs) || j.Task.Jobs == 1 {
 		return float64(j.Whole) / 64
 	}
 	return max(min(s.Length/16, s.Config.Lease), s.Weights.Shortest*s.Start, float64(j.Whole)/64)
