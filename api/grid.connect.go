@@ -26,6 +26,8 @@ const (
 	GridName = "tess.v1.Grid"
 	// AdminName is the fully-qualified name of the Admin service.
 	AdminName = "tess.v1.Admin"
+	// UpkeepName is the fully-qualified name of the Upkeep service.
+	UpkeepName = "tess.v1.Upkeep"
 	// SecretsName is the fully-qualified name of the Secrets service.
 	SecretsName = "tess.v1.Secrets"
 	// LoginName is the fully-qualified name of the Login service.
@@ -70,6 +72,12 @@ const (
 	AdminNoteBackupProcedure = "/tess.v1.Admin/NoteBackup"
 	// AdminListActsProcedure is the fully-qualified name of the Admin's ListActs RPC.
 	AdminListActsProcedure = "/tess.v1.Admin/ListActs"
+	// UpkeepGetDowntimesProcedure is the fully-qualified name of the Upkeep's GetDowntimes RPC.
+	UpkeepGetDowntimesProcedure = "/tess.v1.Upkeep/GetDowntimes"
+	// UpkeepSetDowntimeProcedure is the fully-qualified name of the Upkeep's SetDowntime RPC.
+	UpkeepSetDowntimeProcedure = "/tess.v1.Upkeep/SetDowntime"
+	// UpkeepEndDowntimesProcedure is the fully-qualified name of the Upkeep's EndDowntimes RPC.
+	UpkeepEndDowntimesProcedure = "/tess.v1.Upkeep/EndDowntimes"
 	// SecretsGetPathKeyProcedure is the fully-qualified name of the Secrets's GetPathKey RPC.
 	SecretsGetPathKeyProcedure = "/tess.v1.Secrets/GetPathKey"
 	// LoginGetProviderProcedure is the fully-qualified name of the Login's GetProvider RPC.
@@ -634,6 +642,146 @@ func (UnimplementedAdminHandler) NoteBackup(context.Context, *NoteBackupRequest)
 
 func (UnimplementedAdminHandler) ListActs(context.Context, *ListActsRequest) (*ListActsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.ListActs is not implemented"))
+}
+
+// UpkeepClient is a client for the tess.v1.Upkeep service.
+type UpkeepClient interface {
+	// GetDowntimes gives only the epoch, and the site's downtimes and drain.
+	GetDowntimes(context.Context, *Downtime) (*Directory, error)
+	// SetDowntime replaces the caller's downtimes of that site and host that have the same start. It returns once no job can be given to machines that are down.
+	SetDowntime(context.Context, *Downtime) (*DrainSiteResponse, error)
+	// EndDowntimes ends all those of the site and host. A site cannot end an admin's.
+	EndDowntimes(context.Context, *Downtime) (*DrainSiteResponse, error)
+}
+
+// NewUpkeepClient constructs a client for the tess.v1.Upkeep service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewUpkeepClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) UpkeepClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	upkeepMethods := File_api_grid_proto.Services().ByName("Upkeep").Methods()
+	return &upkeepClient{
+		getDowntimes: connect.NewClient[Downtime, Directory](
+			httpClient,
+			baseURL+UpkeepGetDowntimesProcedure,
+			connect.WithSchema(upkeepMethods.ByName("GetDowntimes")),
+			connect.WithClientOptions(opts...),
+		),
+		setDowntime: connect.NewClient[Downtime, DrainSiteResponse](
+			httpClient,
+			baseURL+UpkeepSetDowntimeProcedure,
+			connect.WithSchema(upkeepMethods.ByName("SetDowntime")),
+			connect.WithClientOptions(opts...),
+		),
+		endDowntimes: connect.NewClient[Downtime, DrainSiteResponse](
+			httpClient,
+			baseURL+UpkeepEndDowntimesProcedure,
+			connect.WithSchema(upkeepMethods.ByName("EndDowntimes")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// upkeepClient implements UpkeepClient.
+type upkeepClient struct {
+	getDowntimes *connect.Client[Downtime, Directory]
+	setDowntime  *connect.Client[Downtime, DrainSiteResponse]
+	endDowntimes *connect.Client[Downtime, DrainSiteResponse]
+}
+
+// GetDowntimes calls tess.v1.Upkeep.GetDowntimes.
+func (c *upkeepClient) GetDowntimes(ctx context.Context, req *Downtime) (*Directory, error) {
+	response, err := c.getDowntimes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetDowntime calls tess.v1.Upkeep.SetDowntime.
+func (c *upkeepClient) SetDowntime(ctx context.Context, req *Downtime) (*DrainSiteResponse, error) {
+	response, err := c.setDowntime.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EndDowntimes calls tess.v1.Upkeep.EndDowntimes.
+func (c *upkeepClient) EndDowntimes(ctx context.Context, req *Downtime) (*DrainSiteResponse, error) {
+	response, err := c.endDowntimes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpkeepHandler is an implementation of the tess.v1.Upkeep service.
+type UpkeepHandler interface {
+	// GetDowntimes gives only the epoch, and the site's downtimes and drain.
+	GetDowntimes(context.Context, *Downtime) (*Directory, error)
+	// SetDowntime replaces the caller's downtimes of that site and host that have the same start. It returns once no job can be given to machines that are down.
+	SetDowntime(context.Context, *Downtime) (*DrainSiteResponse, error)
+	// EndDowntimes ends all those of the site and host. A site cannot end an admin's.
+	EndDowntimes(context.Context, *Downtime) (*DrainSiteResponse, error)
+}
+
+// NewUpkeepHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewUpkeepHandler(svc UpkeepHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	upkeepMethods := File_api_grid_proto.Services().ByName("Upkeep").Methods()
+	upkeepGetDowntimesHandler := connect.NewUnaryHandlerSimple(
+		UpkeepGetDowntimesProcedure,
+		svc.GetDowntimes,
+		connect.WithSchema(upkeepMethods.ByName("GetDowntimes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	upkeepSetDowntimeHandler := connect.NewUnaryHandlerSimple(
+		UpkeepSetDowntimeProcedure,
+		svc.SetDowntime,
+		connect.WithSchema(upkeepMethods.ByName("SetDowntime")),
+		connect.WithHandlerOptions(opts...),
+	)
+	upkeepEndDowntimesHandler := connect.NewUnaryHandlerSimple(
+		UpkeepEndDowntimesProcedure,
+		svc.EndDowntimes,
+		connect.WithSchema(upkeepMethods.ByName("EndDowntimes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tess.v1.Upkeep/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case UpkeepGetDowntimesProcedure:
+			upkeepGetDowntimesHandler.ServeHTTP(w, r)
+		case UpkeepSetDowntimeProcedure:
+			upkeepSetDowntimeHandler.ServeHTTP(w, r)
+		case UpkeepEndDowntimesProcedure:
+			upkeepEndDowntimesHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedUpkeepHandler returns CodeUnimplemented from all methods.
+type UnimplementedUpkeepHandler struct{}
+
+func (UnimplementedUpkeepHandler) GetDowntimes(context.Context, *Downtime) (*Directory, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Upkeep.GetDowntimes is not implemented"))
+}
+
+func (UnimplementedUpkeepHandler) SetDowntime(context.Context, *Downtime) (*DrainSiteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Upkeep.SetDowntime is not implemented"))
+}
+
+func (UnimplementedUpkeepHandler) EndDowntimes(context.Context, *Downtime) (*DrainSiteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Upkeep.EndDowntimes is not implemented"))
 }
 
 // SecretsClient is a client for the tess.v1.Secrets service.

@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{49, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type RenewRequest struct {
@@ -348,6 +348,91 @@ func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
 	return file_api_grid_proto_rawDescGZIP(), []int{5}
 }
 
+// A Downtime keeps work from a site's machines.
+type Downtime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`                       // empty is all of them
+	FromMs        int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`    // when they must be empty; with 0 they take no new jobs, and finish theirs
+	UntilMs       int64                  `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"` // 0 is until it is ended
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	BySite        bool                   `protobuf:"varint,6,opt,name=by_site,json=bySite,proto3" json:"by_site,omitempty"` // set by the leader
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Downtime) Reset() {
+	*x = Downtime{}
+	mi := &file_api_grid_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Downtime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Downtime) ProtoMessage() {}
+
+func (x *Downtime) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Downtime.ProtoReflect.Descriptor instead.
+func (*Downtime) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Downtime) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Downtime) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Downtime) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Downtime) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Downtime) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Downtime) GetBySite() bool {
+	if x != nil {
+		return x.BySite
+	}
+	return false
+}
+
 type GetPathKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -356,7 +441,7 @@ type GetPathKeyRequest struct {
 
 func (x *GetPathKeyRequest) Reset() {
 	*x = GetPathKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +453,7 @@ func (x *GetPathKeyRequest) String() string {
 func (*GetPathKeyRequest) ProtoMessage() {}
 
 func (x *GetPathKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +466,7 @@ func (x *GetPathKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPathKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetPathKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{6}
+	return file_api_grid_proto_rawDescGZIP(), []int{7}
 }
 
 type PathKey struct {
@@ -394,7 +479,7 @@ type PathKey struct {
 
 func (x *PathKey) Reset() {
 	*x = PathKey{}
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +491,7 @@ func (x *PathKey) String() string {
 func (*PathKey) ProtoMessage() {}
 
 func (x *PathKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +504,7 @@ func (x *PathKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
 func (*PathKey) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{7}
+	return file_api_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PathKey) GetSecret() []byte {
@@ -453,13 +538,14 @@ type Directory struct {
 	FormerDestinations []*Destination         `protobuf:"bytes,390,rep,name=former_destinations,json=formerDestinations,proto3" json:"former_destinations,omitempty"` // each as it was before its url changed, newest first
 	ProofsOnly         bool                   `protobuf:"varint,670,opt,name=proofs_only,json=proofsOnly,proto3" json:"proofs_only,omitempty"`                        // a token under a shared key needs a Proof. It is never unset.
 	BackupGate         []byte                 `protobuf:"bytes,671,opt,name=backup_gate,json=backupGate,proto3" json:"backup_gate,omitempty"`                         // if set, the public key with which a pass for the log's tail must be signed too
+	Downtimes          []*Downtime            `protobuf:"bytes,546,rep,name=downtimes,proto3" json:"downtimes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +557,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +570,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{8}
+	return file_api_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Directory) GetEpoch() uint64 {
@@ -585,6 +671,13 @@ func (x *Directory) GetBackupGate() []byte {
 	return nil
 }
 
+func (x *Directory) GetDowntimes() []*Downtime {
+	if x != nil {
+		return x.Downtimes
+	}
+	return nil
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -601,7 +694,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +706,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +719,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{9}
+	return file_api_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetName() string {
@@ -703,7 +796,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +808,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +821,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{10}
+	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Layout) GetRegions() []*Region {
@@ -804,7 +897,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +909,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +922,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{11}
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Region) GetName() string {
@@ -858,7 +951,7 @@ type SharedLink struct {
 
 func (x *SharedLink) Reset() {
 	*x = SharedLink{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +963,7 @@ func (x *SharedLink) String() string {
 func (*SharedLink) ProtoMessage() {}
 
 func (x *SharedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +976,7 @@ func (x *SharedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
 func (*SharedLink) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SharedLink) GetName() string {
@@ -920,7 +1013,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1025,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1038,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Budget) GetName() string {
@@ -987,7 +1080,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1092,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1105,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Site) GetName() string {
@@ -1046,7 +1139,7 @@ type OriginLimit struct {
 
 func (x *OriginLimit) Reset() {
 	*x = OriginLimit{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1151,7 @@ func (x *OriginLimit) String() string {
 func (*OriginLimit) ProtoMessage() {}
 
 func (x *OriginLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1164,7 @@ func (x *OriginLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginLimit.ProtoReflect.Descriptor instead.
 func (*OriginLimit) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OriginLimit) GetName() string {
@@ -1099,7 +1192,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1204,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1217,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetName() string {
@@ -1168,7 +1261,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1273,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1286,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settings) GetLeaseS() float64 {
@@ -1297,7 +1390,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1402,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1415,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -1390,7 +1483,7 @@ type GetProviderRequest struct {
 
 func (x *GetProviderRequest) Reset() {
 	*x = GetProviderRequest{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1495,7 @@ func (x *GetProviderRequest) String() string {
 func (*GetProviderRequest) ProtoMessage() {}
 
 func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1508,7 @@ func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProviderRequest.ProtoReflect.Descriptor instead.
 func (*GetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetProviderRequest) GetKnowsBrokered() bool {
@@ -1433,7 +1526,7 @@ type BeginDeviceRequest struct {
 
 func (x *BeginDeviceRequest) Reset() {
 	*x = BeginDeviceRequest{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1538,7 @@ func (x *BeginDeviceRequest) String() string {
 func (*BeginDeviceRequest) ProtoMessage() {}
 
 func (x *BeginDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1551,7 @@ func (x *BeginDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDeviceRequest.ProtoReflect.Descriptor instead.
 func (*BeginDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 type DeviceCode struct {
@@ -1474,7 +1567,7 @@ type DeviceCode struct {
 
 func (x *DeviceCode) Reset() {
 	*x = DeviceCode{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1579,7 @@ func (x *DeviceCode) String() string {
 func (*DeviceCode) ProtoMessage() {}
 
 func (x *DeviceCode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1592,7 @@ func (x *DeviceCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceCode.ProtoReflect.Descriptor instead.
 func (*DeviceCode) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeviceCode) GetDeviceCode() string {
@@ -1546,7 +1639,7 @@ type PollDeviceRequest struct {
 
 func (x *PollDeviceRequest) Reset() {
 	*x = PollDeviceRequest{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1651,7 @@ func (x *PollDeviceRequest) String() string {
 func (*PollDeviceRequest) ProtoMessage() {}
 
 func (x *PollDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1664,7 @@ func (x *PollDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollDeviceRequest.ProtoReflect.Descriptor instead.
 func (*PollDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PollDeviceRequest) GetDeviceCode() string {
@@ -1591,7 +1684,7 @@ type PollDeviceResponse struct {
 
 func (x *PollDeviceResponse) Reset() {
 	*x = PollDeviceResponse{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1696,7 @@ func (x *PollDeviceResponse) String() string {
 func (*PollDeviceResponse) ProtoMessage() {}
 
 func (x *PollDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1709,7 @@ func (x *PollDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollDeviceResponse.ProtoReflect.Descriptor instead.
 func (*PollDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PollDeviceResponse) GetTokens() *ExchangeRequest {
@@ -1644,7 +1737,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1749,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1762,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExchangeRequest) GetIdToken() string {
@@ -1705,7 +1798,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1810,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1823,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Invitation) GetMatchmakers() []string {
@@ -1769,7 +1862,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1874,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1887,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Key) GetAudience() string {
@@ -1857,7 +1950,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1962,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1975,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *JoinRequest) GetRole() Role {
@@ -1969,7 +2062,7 @@ type ServerFolder struct {
 
 func (x *ServerFolder) Reset() {
 	*x = ServerFolder{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2074,7 @@ func (x *ServerFolder) String() string {
 func (*ServerFolder) ProtoMessage() {}
 
 func (x *ServerFolder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2087,7 @@ func (x *ServerFolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFolder.ProtoReflect.Descriptor instead.
 func (*ServerFolder) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ServerFolder) GetPath() []byte {
@@ -2046,7 +2139,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2151,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2164,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Grant) GetRole() Role {
@@ -2130,7 +2223,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2235,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2248,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -2223,7 +2316,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2328,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2341,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -2409,7 +2502,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2514,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2527,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{32}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -2468,7 +2561,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2573,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2586,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{33}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchResponse) GetProves() bool {
@@ -2521,7 +2614,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2626,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2639,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -2582,7 +2675,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2687,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2700,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -2646,7 +2739,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2751,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2764,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 type ApplyRequest struct {
@@ -2684,7 +2777,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2789,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2802,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{37}
+	return file_api_grid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -2735,7 +2828,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2840,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2853,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{38}
+	return file_api_grid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -2786,7 +2879,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2891,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2904,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{39}
+	return file_api_grid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -2880,7 +2973,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2985,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[40]
+	mi := &file_api_grid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2998,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{40}
+	return file_api_grid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -2930,7 +3023,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3035,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[41]
+	mi := &file_api_grid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3048,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{41}
+	return file_api_grid_proto_rawDescGZIP(), []int{42}
 }
 
 type ListTokensResponse struct {
@@ -2968,7 +3061,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_grid_proto_msgTypes[42]
+	mi := &file_api_grid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3073,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[42]
+	mi := &file_api_grid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3086,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{42}
+	return file_api_grid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListTokensResponse) GetTokens() []*IssuedToken {
@@ -3025,7 +3118,7 @@ type IssuedToken struct {
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_api_grid_proto_msgTypes[43]
+	mi := &file_api_grid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3130,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[43]
+	mi := &file_api_grid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3143,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{43}
+	return file_api_grid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *IssuedToken) GetClaims() *Claims {
@@ -3110,7 +3203,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_api_grid_proto_msgTypes[44]
+	mi := &file_api_grid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3215,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[44]
+	mi := &file_api_grid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3228,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{44}
+	return file_api_grid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Person) GetName() string {
@@ -3190,7 +3283,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_api_grid_proto_msgTypes[45]
+	mi := &file_api_grid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3295,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[45]
+	mi := &file_api_grid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3308,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{45}
+	return file_api_grid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainSiteRequest) GetName() string {
@@ -3240,7 +3333,7 @@ type DrainSiteResponse struct {
 
 func (x *DrainSiteResponse) Reset() {
 	*x = DrainSiteResponse{}
-	mi := &file_api_grid_proto_msgTypes[46]
+	mi := &file_api_grid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3345,7 @@ func (x *DrainSiteResponse) String() string {
 func (*DrainSiteResponse) ProtoMessage() {}
 
 func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[46]
+	mi := &file_api_grid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3358,7 @@ func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
 func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{46}
+	return file_api_grid_proto_rawDescGZIP(), []int{47}
 }
 
 type RevokeRequest struct {
@@ -3282,7 +3375,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[47]
+	mi := &file_api_grid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3387,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[47]
+	mi := &file_api_grid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3400,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{47}
+	return file_api_grid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -3374,7 +3467,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[48]
+	mi := &file_api_grid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3479,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[48]
+	mi := &file_api_grid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3492,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{48}
+	return file_api_grid_proto_rawDescGZIP(), []int{49}
 }
 
 type SetNodeStateRequest struct {
@@ -3412,7 +3505,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[49]
+	mi := &file_api_grid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3517,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[49]
+	mi := &file_api_grid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3530,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{49}
+	return file_api_grid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -3462,7 +3555,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[50]
+	mi := &file_api_grid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3567,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[50]
+	mi := &file_api_grid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3580,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{50}
+	return file_api_grid_proto_rawDescGZIP(), []int{51}
 }
 
 type RotateKeyRequest struct {
@@ -3501,7 +3594,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[51]
+	mi := &file_api_grid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3606,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[51]
+	mi := &file_api_grid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3619,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{51}
+	return file_api_grid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -3560,7 +3653,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[52]
+	mi := &file_api_grid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3665,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[52]
+	mi := &file_api_grid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3678,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{52}
+	return file_api_grid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RotateKeyResponse) GetShutOut() bool {
@@ -3614,7 +3707,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_api_grid_proto_msgTypes[53]
+	mi := &file_api_grid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3719,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[53]
+	mi := &file_api_grid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3732,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{53}
+	return file_api_grid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Withdrawal) GetShare() uint64 {
@@ -3680,11 +3773,18 @@ const file_api_grid_proto_rawDesc = "" +
 	"\btoken_id\x18\x04 \x01(\tR\atokenId\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\"\x13\n" +
 	"\x11NoteBackupRequest\"\x14\n" +
-	"\x12NoteBackupResponse\"\x13\n" +
+	"\x12NoteBackupResponse\"\x97\x01\n" +
+	"\bDowntime\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x17\n" +
+	"\aby_site\x18\x06 \x01(\bR\x06bySite\"\x13\n" +
 	"\x11GetPathKeyRequest\">\n" +
 	"\aPathKey\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1b\n" +
-	"\bupgraded\x18\x92' \x01(\bR\bupgraded\"\x8b\x04\n" +
+	"\bupgraded\x18\x92' \x01(\bR\bupgraded\"\xbd\x04\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -3702,7 +3802,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vproofs_only\x18\x9e\x05 \x01(\bR\n" +
 	"proofsOnly\x12 \n" +
 	"\vbackup_gate\x18\x9f\x05 \x01(\fR\n" +
-	"backupGate\"\xec\x01\n" +
+	"backupGate\x120\n" +
+	"\tdowntimes\x18\xa2\x04 \x03(\v2\x11.tess.v1.DowntimeR\tdowntimes\"\xec\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -3986,7 +4087,11 @@ const file_api_grid_proto_rawDesc = "" +
 	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponse\x12E\n" +
 	"\n" +
 	"NoteBackup\x12\x1a.tess.v1.NoteBackupRequest\x1a\x1b.tess.v1.NoteBackupResponse\x12?\n" +
-	"\bListActs\x12\x18.tess.v1.ListActsRequest\x1a\x19.tess.v1.ListActsResponse2E\n" +
+	"\bListActs\x12\x18.tess.v1.ListActsRequest\x1a\x19.tess.v1.ListActsResponse2\xbc\x01\n" +
+	"\x06Upkeep\x125\n" +
+	"\fGetDowntimes\x12\x11.tess.v1.Downtime\x1a\x12.tess.v1.Directory\x12<\n" +
+	"\vSetDowntime\x12\x11.tess.v1.Downtime\x1a\x1a.tess.v1.DrainSiteResponse\x12=\n" +
+	"\fEndDowntimes\x12\x11.tess.v1.Downtime\x1a\x1a.tess.v1.DrainSiteResponse2E\n" +
 	"\aSecrets\x12:\n" +
 	"\n" +
 	"GetPathKey\x12\x1a.tess.v1.GetPathKeyRequest\x1a\x10.tess.v1.PathKey2\x91\x02\n" +
@@ -4010,7 +4115,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*RenewRequest)(nil),           // 1: tess.v1.RenewRequest
@@ -4019,139 +4124,147 @@ var file_api_grid_proto_goTypes = []any{
 	(*Act)(nil),                    // 4: tess.v1.Act
 	(*NoteBackupRequest)(nil),      // 5: tess.v1.NoteBackupRequest
 	(*NoteBackupResponse)(nil),     // 6: tess.v1.NoteBackupResponse
-	(*GetPathKeyRequest)(nil),      // 7: tess.v1.GetPathKeyRequest
-	(*PathKey)(nil),                // 8: tess.v1.PathKey
-	(*Directory)(nil),              // 9: tess.v1.Directory
-	(*Node)(nil),                   // 10: tess.v1.Node
-	(*Layout)(nil),                 // 11: tess.v1.Layout
-	(*Region)(nil),                 // 12: tess.v1.Region
-	(*SharedLink)(nil),             // 13: tess.v1.SharedLink
-	(*Budget)(nil),                 // 14: tess.v1.Budget
-	(*Site)(nil),                   // 15: tess.v1.Site
-	(*OriginLimit)(nil),            // 16: tess.v1.OriginLimit
-	(*Group)(nil),                  // 17: tess.v1.Group
-	(*Settings)(nil),               // 18: tess.v1.Settings
-	(*Provider)(nil),               // 19: tess.v1.Provider
-	(*GetProviderRequest)(nil),     // 20: tess.v1.GetProviderRequest
-	(*BeginDeviceRequest)(nil),     // 21: tess.v1.BeginDeviceRequest
-	(*DeviceCode)(nil),             // 22: tess.v1.DeviceCode
-	(*PollDeviceRequest)(nil),      // 23: tess.v1.PollDeviceRequest
-	(*PollDeviceResponse)(nil),     // 24: tess.v1.PollDeviceResponse
-	(*ExchangeRequest)(nil),        // 25: tess.v1.ExchangeRequest
-	(*Invitation)(nil),             // 26: tess.v1.Invitation
-	(*Key)(nil),                    // 27: tess.v1.Key
-	(*JoinRequest)(nil),            // 28: tess.v1.JoinRequest
-	(*ServerFolder)(nil),           // 29: tess.v1.ServerFolder
-	(*Grant)(nil),                  // 30: tess.v1.Grant
-	(*Identity)(nil),               // 31: tess.v1.Identity
-	(*NodeStatus)(nil),             // 32: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 33: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 34: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 35: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 36: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 37: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 38: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 39: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 40: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 41: tess.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),      // 42: tess.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 43: tess.v1.ListTokensResponse
-	(*IssuedToken)(nil),            // 44: tess.v1.IssuedToken
-	(*Person)(nil),                 // 45: tess.v1.Person
-	(*DrainSiteRequest)(nil),       // 46: tess.v1.DrainSiteRequest
-	(*DrainSiteResponse)(nil),      // 47: tess.v1.DrainSiteResponse
-	(*RevokeRequest)(nil),          // 48: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 49: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 50: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 51: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 52: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 53: tess.v1.RotateKeyResponse
-	(*Withdrawal)(nil),             // 54: tess.v1.Withdrawal
-	nil,                            // 55: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 56: tess.v1.Role
-	(*Destination)(nil),            // 57: tess.v1.Destination
-	(*Claims)(nil),                 // 58: tess.v1.Claims
+	(*Downtime)(nil),               // 7: tess.v1.Downtime
+	(*GetPathKeyRequest)(nil),      // 8: tess.v1.GetPathKeyRequest
+	(*PathKey)(nil),                // 9: tess.v1.PathKey
+	(*Directory)(nil),              // 10: tess.v1.Directory
+	(*Node)(nil),                   // 11: tess.v1.Node
+	(*Layout)(nil),                 // 12: tess.v1.Layout
+	(*Region)(nil),                 // 13: tess.v1.Region
+	(*SharedLink)(nil),             // 14: tess.v1.SharedLink
+	(*Budget)(nil),                 // 15: tess.v1.Budget
+	(*Site)(nil),                   // 16: tess.v1.Site
+	(*OriginLimit)(nil),            // 17: tess.v1.OriginLimit
+	(*Group)(nil),                  // 18: tess.v1.Group
+	(*Settings)(nil),               // 19: tess.v1.Settings
+	(*Provider)(nil),               // 20: tess.v1.Provider
+	(*GetProviderRequest)(nil),     // 21: tess.v1.GetProviderRequest
+	(*BeginDeviceRequest)(nil),     // 22: tess.v1.BeginDeviceRequest
+	(*DeviceCode)(nil),             // 23: tess.v1.DeviceCode
+	(*PollDeviceRequest)(nil),      // 24: tess.v1.PollDeviceRequest
+	(*PollDeviceResponse)(nil),     // 25: tess.v1.PollDeviceResponse
+	(*ExchangeRequest)(nil),        // 26: tess.v1.ExchangeRequest
+	(*Invitation)(nil),             // 27: tess.v1.Invitation
+	(*Key)(nil),                    // 28: tess.v1.Key
+	(*JoinRequest)(nil),            // 29: tess.v1.JoinRequest
+	(*ServerFolder)(nil),           // 30: tess.v1.ServerFolder
+	(*Grant)(nil),                  // 31: tess.v1.Grant
+	(*Identity)(nil),               // 32: tess.v1.Identity
+	(*NodeStatus)(nil),             // 33: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 34: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 35: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 36: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 37: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 38: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 39: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 40: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 41: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 42: tess.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),      // 43: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 44: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 45: tess.v1.IssuedToken
+	(*Person)(nil),                 // 46: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 47: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 48: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 49: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 50: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 51: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 52: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 53: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 54: tess.v1.RotateKeyResponse
+	(*Withdrawal)(nil),             // 55: tess.v1.Withdrawal
+	nil,                            // 56: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 57: tess.v1.Role
+	(*Destination)(nil),            // 58: tess.v1.Destination
+	(*Claims)(nil),                 // 59: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	4,  // 0: tess.v1.ListActsResponse.acts:type_name -> tess.v1.Act
-	56, // 1: tess.v1.Act.role:type_name -> tess.v1.Role
-	10, // 2: tess.v1.Directory.nodes:type_name -> tess.v1.Node
-	11, // 3: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	54, // 4: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
-	57, // 5: tess.v1.Directory.former_destinations:type_name -> tess.v1.Destination
-	56, // 6: tess.v1.Node.role:type_name -> tess.v1.Role
-	12, // 7: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	15, // 8: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	16, // 9: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	17, // 10: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	18, // 11: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	19, // 12: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	13, // 13: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
-	14, // 14: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
-	57, // 15: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	25, // 16: tess.v1.PollDeviceResponse.tokens:type_name -> tess.v1.ExchangeRequest
-	56, // 17: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	9,  // 18: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	29, // 19: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
-	56, // 20: tess.v1.Grant.role:type_name -> tess.v1.Role
-	27, // 21: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	9,  // 22: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	30, // 23: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	55, // 24: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	32, // 25: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	9,  // 26: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	9,  // 27: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	11, // 28: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	56, // 29: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	44, // 30: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	45, // 31: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	58, // 32: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 33: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	28, // 34: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	33, // 35: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	35, // 36: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	1,  // 37: tess.v1.Grid.Renew:input_type -> tess.v1.RenewRequest
-	37, // 38: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	38, // 39: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	40, // 40: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	42, // 41: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	45, // 42: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	46, // 43: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	48, // 44: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	50, // 45: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	52, // 46: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	5,  // 47: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
-	2,  // 48: tess.v1.Admin.ListActs:input_type -> tess.v1.ListActsRequest
-	7,  // 49: tess.v1.Secrets.GetPathKey:input_type -> tess.v1.GetPathKeyRequest
-	20, // 50: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	21, // 51: tess.v1.Login.BeginDevice:input_type -> tess.v1.BeginDeviceRequest
-	23, // 52: tess.v1.Login.PollDevice:input_type -> tess.v1.PollDeviceRequest
-	25, // 53: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	30, // 54: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	34, // 55: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	36, // 56: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	41, // 57: tess.v1.Grid.Renew:output_type -> tess.v1.IssueTokenResponse
-	9,  // 58: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	39, // 59: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	41, // 60: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	43, // 61: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	45, // 62: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	47, // 63: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	49, // 64: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	51, // 65: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	53, // 66: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	6,  // 67: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
-	3,  // 68: tess.v1.Admin.ListActs:output_type -> tess.v1.ListActsResponse
-	8,  // 69: tess.v1.Secrets.GetPathKey:output_type -> tess.v1.PathKey
-	19, // 70: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	22, // 71: tess.v1.Login.BeginDevice:output_type -> tess.v1.DeviceCode
-	24, // 72: tess.v1.Login.PollDevice:output_type -> tess.v1.PollDeviceResponse
-	41, // 73: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	54, // [54:74] is the sub-list for method output_type
-	34, // [34:54] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	57, // 1: tess.v1.Act.role:type_name -> tess.v1.Role
+	11, // 2: tess.v1.Directory.nodes:type_name -> tess.v1.Node
+	12, // 3: tess.v1.Directory.layout:type_name -> tess.v1.Layout
+	55, // 4: tess.v1.Directory.withdrawn:type_name -> tess.v1.Withdrawal
+	58, // 5: tess.v1.Directory.former_destinations:type_name -> tess.v1.Destination
+	7,  // 6: tess.v1.Directory.downtimes:type_name -> tess.v1.Downtime
+	57, // 7: tess.v1.Node.role:type_name -> tess.v1.Role
+	13, // 8: tess.v1.Layout.regions:type_name -> tess.v1.Region
+	16, // 9: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	17, // 10: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	18, // 11: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	19, // 12: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	20, // 13: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	14, // 14: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
+	15, // 15: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
+	58, // 16: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	26, // 17: tess.v1.PollDeviceResponse.tokens:type_name -> tess.v1.ExchangeRequest
+	57, // 18: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	10, // 19: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	30, // 20: tess.v1.JoinRequest.folder:type_name -> tess.v1.ServerFolder
+	57, // 21: tess.v1.Grant.role:type_name -> tess.v1.Role
+	28, // 22: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	10, // 23: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	31, // 24: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	56, // 25: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	33, // 26: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	10, // 27: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	10, // 28: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	12, // 29: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	57, // 30: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	45, // 31: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	46, // 32: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	59, // 33: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 34: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	29, // 35: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	34, // 36: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	36, // 37: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	1,  // 38: tess.v1.Grid.Renew:input_type -> tess.v1.RenewRequest
+	38, // 39: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	39, // 40: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	41, // 41: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	43, // 42: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	46, // 43: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	47, // 44: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	49, // 45: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	51, // 46: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	53, // 47: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	5,  // 48: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
+	2,  // 49: tess.v1.Admin.ListActs:input_type -> tess.v1.ListActsRequest
+	7,  // 50: tess.v1.Upkeep.GetDowntimes:input_type -> tess.v1.Downtime
+	7,  // 51: tess.v1.Upkeep.SetDowntime:input_type -> tess.v1.Downtime
+	7,  // 52: tess.v1.Upkeep.EndDowntimes:input_type -> tess.v1.Downtime
+	8,  // 53: tess.v1.Secrets.GetPathKey:input_type -> tess.v1.GetPathKeyRequest
+	21, // 54: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	22, // 55: tess.v1.Login.BeginDevice:input_type -> tess.v1.BeginDeviceRequest
+	24, // 56: tess.v1.Login.PollDevice:input_type -> tess.v1.PollDeviceRequest
+	26, // 57: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	31, // 58: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	35, // 59: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	37, // 60: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	42, // 61: tess.v1.Grid.Renew:output_type -> tess.v1.IssueTokenResponse
+	10, // 62: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	40, // 63: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	42, // 64: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	44, // 65: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	46, // 66: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	48, // 67: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	50, // 68: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	52, // 69: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	54, // 70: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	6,  // 71: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
+	3,  // 72: tess.v1.Admin.ListActs:output_type -> tess.v1.ListActsResponse
+	10, // 73: tess.v1.Upkeep.GetDowntimes:output_type -> tess.v1.Directory
+	48, // 74: tess.v1.Upkeep.SetDowntime:output_type -> tess.v1.DrainSiteResponse
+	48, // 75: tess.v1.Upkeep.EndDowntimes:output_type -> tess.v1.DrainSiteResponse
+	9,  // 76: tess.v1.Secrets.GetPathKey:output_type -> tess.v1.PathKey
+	20, // 77: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	23, // 78: tess.v1.Login.BeginDevice:output_type -> tess.v1.DeviceCode
+	25, // 79: tess.v1.Login.PollDevice:output_type -> tess.v1.PollDeviceResponse
+	42, // 80: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	58, // [58:81] is the sub-list for method output_type
+	35, // [35:58] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -4161,8 +4274,8 @@ func file_api_grid_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
-	file_api_grid_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_grid_proto_msgTypes[47].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_grid_proto_msgTypes[48].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -4173,9 +4286,9 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
-			NumServices:   4,
+			NumServices:   5,
 		},
 		GoTypes:           file_api_grid_proto_goTypes,
 		DependencyIndexes: file_api_grid_proto_depIdxs,

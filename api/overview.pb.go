@@ -394,6 +394,7 @@ type SiteState struct {
 	Problem            string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	ReadLimitBytesPerS float64                `protobuf:"fixed64,518,opt,name=read_limit_bytes_per_s,json=readLimitBytesPerS,proto3" json:"read_limit_bytes_per_s,omitempty"` // as a region's, for its pilots together
 	Draining           bool                   `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
+	Downtimes          []*Downtime            `protobuf:"bytes,546,rep,name=downtimes,proto3" json:"downtimes,omitempty"`                                                                                               // that are not over
 	Unisolated         uint32                 `protobuf:"varint,21,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                                                                                             // of its pilots, those that cannot isolate jobs
 	Versions           map[string]uint32      `protobuf:"bytes,22,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                       // how many of its pilots run each
 	BusyPilots         map[string]uint32      `protobuf:"bytes,23,rep,name=busy_pilots,json=busyPilots,proto3" json:"busy_pilots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // those that have a job, by the region whose relays they use
@@ -486,6 +487,13 @@ func (x *SiteState) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *SiteState) GetDowntimes() []*Downtime {
+	if x != nil {
+		return x.Downtimes
+	}
+	return nil
 }
 
 func (x *SiteState) GetUnisolated() uint32 {
@@ -687,7 +695,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x10.tess.v1.TrafficR\x05value:\x028\x01\"O\n" +
 	"\aTraffic\x12!\n" +
 	"\forigin_bytes\x18\x01 \x01(\x03R\voriginBytes\x12!\n" +
-	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\xb7\x04\n" +
+	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\xe9\x04\n" +
 	"\tSiteState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -697,7 +705,8 @@ const file_api_overview_proto_rawDesc = "" +
 	"cores_busy\x18\x05 \x01(\rR\tcoresBusy\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x123\n" +
 	"\x16read_limit_bytes_per_s\x18\x86\x04 \x01(\x01R\x12readLimitBytesPerS\x12\x1a\n" +
-	"\bdraining\x18\x14 \x01(\bR\bdraining\x12\x1e\n" +
+	"\bdraining\x18\x14 \x01(\bR\bdraining\x120\n" +
+	"\tdowntimes\x18\xa2\x04 \x03(\v2\x11.tess.v1.DowntimeR\tdowntimes\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\x15 \x01(\rR\n" +
 	"unisolated\x12<\n" +
@@ -748,8 +757,9 @@ var file_api_overview_proto_goTypes = []any{
 	nil,                 // 8: tess.v1.RegionState.CachesEntry
 	nil,                 // 9: tess.v1.SiteState.VersionsEntry
 	nil,                 // 10: tess.v1.SiteState.BusyPilotsEntry
-	(*Node)(nil),        // 11: tess.v1.Node
-	(*NodeStatus)(nil),  // 12: tess.v1.NodeStatus
+	(*Downtime)(nil),    // 11: tess.v1.Downtime
+	(*Node)(nil),        // 12: tess.v1.Node
+	(*NodeStatus)(nil),  // 13: tess.v1.NodeStatus
 }
 var file_api_overview_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
@@ -757,19 +767,20 @@ var file_api_overview_proto_depIdxs = []int32{
 	6,  // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
 	7,  // 3: tess.v1.GridState.slow_for_pilots:type_name -> tess.v1.GridState.SlowForPilotsEntry
 	8,  // 4: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
-	9,  // 5: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
-	10, // 6: tess.v1.SiteState.busy_pilots:type_name -> tess.v1.SiteState.BusyPilotsEntry
-	5,  // 7: tess.v1.SiteState.lost:type_name -> tess.v1.LostPilot
-	11, // 8: tess.v1.NodeState.node:type_name -> tess.v1.Node
-	12, // 9: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
-	3,  // 10: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
-	0,  // 11: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	1,  // 12: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 5: tess.v1.SiteState.downtimes:type_name -> tess.v1.Downtime
+	9,  // 6: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
+	10, // 7: tess.v1.SiteState.busy_pilots:type_name -> tess.v1.SiteState.BusyPilotsEntry
+	5,  // 8: tess.v1.SiteState.lost:type_name -> tess.v1.LostPilot
+	12, // 9: tess.v1.NodeState.node:type_name -> tess.v1.Node
+	13, // 10: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
+	3,  // 11: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
+	0,  // 12: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
+	1,  // 13: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }

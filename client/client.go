@@ -37,6 +37,7 @@ type Client struct {
 	Overview api.OverviewClient
 	Admin    api.AdminClient
 	Releases api.ReleasesClient
+	Upkeep   api.UpkeepClient
 
 	*connections
 	token       string
@@ -129,7 +130,8 @@ func (c *Client) client(token string, patience time.Duration) *Client {
 	c.Outputs = api.NewOutputsClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
-	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), connect.UnaryInterceptorFunc(c.notingUnkept))
+	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option), api.NewUpkeepClient(web, url, option)), connect.UnaryInterceptorFunc(c.notingUnkept))
+	c.Upkeep = api.NewUpkeepClient(web, url, fenced, option)
 	c.Admin, c.Releases = api.NewAdminClient(web, url, fenced, option), api.NewReleasesClient(web, url, fenced, option)
 	return c
 }

@@ -13,15 +13,21 @@ import (
 
 // fencing ties each of an admin's changes to the directory as it is when the change is sent. A copy
 // of the request that a frozen matchmaker passes on later could otherwise undo the admin's next one.
-func fencing(admin api.AdminClient) connect.UnaryInterceptorFunc {
+func fencing(admin api.AdminClient, upkeep api.UpkeepClient) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 			req.Header().Set(api.RequestHeader, rand.Text())
-			if !changesGrid(req.Any()) {
+			if !changesGrid(req.Any()) || req.Spec().Procedure == api.UpkeepGetDowntimesProcedure {
 				return next(ctx, req)
 			}
 			for {
-				d, err := admin.GetDirectory(ctx, new(api.GetDirectoryRequest))
+				var d *api.Directory
+				var err error
+				if down, ok := req.Any().(*api.Downtime); ok { // its caller may be a site
+					d, err = upkeep.GetDowntimes(ctx, down)
+				} else {
+					d, err = admin.GetDirectory(ctx, new(api.GetDirectoryRequest))
+				}
 				if err != nil {
 					return nil, err
 				}
@@ -56,7 +62,7 @@ func changesGrid(request any) bool {
 	switch r := request.(type) {
 	case *api.ApplyRequest:
 		return !r.GetDryRun()
-	case *api.DrainSiteRequest, *api.RevokeRequest, *api.SetNodeStateRequest, *api.RotateKeyRequest, *api.Person,
+	case *api.DrainSiteRequest, *api.Downtime, *api.RevokeRequest, *api.SetNodeStateRequest, *api.RotateKeyRequest, *api.Person,
 		*api.PilotRelease, *api.SetReleaseRequest, *api.RemoveReleaseRequest:
 		return true
 	}

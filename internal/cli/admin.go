@@ -117,19 +117,6 @@ func newNodeCommand() *cobra.Command {
 	return cmd
 }
 
-func newSiteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "site", Short: "Drain or resume a site"}
-	add := func(use, short string, resume bool) {
-		cmd.AddCommand(adminCommand(use, short, 1, func(cmd *cobra.Command, c *client.Client, args []string) error {
-			_, err := c.Admin.DrainSite(cmd.Context(), &api.DrainSiteRequest{Name: args[0], Resume: resume})
-			return err
-		}))
-	}
-	add("drain NAME", "Let a site's jobs finish, give its pilots no new ones, and have its factories start no more", false)
-	add("resume NAME", "Undo a drain", true)
-	return cmd
-}
-
 // publicConfig is a client.yaml with no token, naming the matchmakers that the grid has now.
 func publicConfig(cmd *cobra.Command, c *client.Client) (client.Config, error) {
 	own, err := client.LoadConfig(cmd.Flag("config").Value.String())

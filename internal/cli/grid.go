@@ -106,6 +106,11 @@ func printGrid(out *table, grid *api.GridState) error {
 			out.row(p.GetName(), p.GetHost(), s.GetName(), humanTime(p.GetHeardMs()), p.GetAttempts())
 		}
 	}
+	for _, s := range grid.GetSites() {
+		for _, down := range s.GetDowntimes() {
+			out.row("At " + s.GetName() + ", " + down.Words())
+		}
+	}
 	for i, problem := range grid.GetProblems() {
 		if i == 0 {
 			out.row()

@@ -38,7 +38,6 @@ type pilotFlags struct {
 	memory, disk        units.Size
 	lifetime            time.Duration
 	cloud, cloudAddress string
-	bar                 []string
 	check               bool
 }
 
@@ -80,7 +79,18 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs; one can then read all that the pilot can, and get round to a cloud's metadata service")
 	f.BoolVar(&o.NoFuse, "no-fuse", false, "do not use FUSE, as if the machine had none; the inputs of --stream=file are then copied whole")
 	f.BoolVar(&o.NoTracing, "no-tracing", false, "do not trace jobs; a stray signal or a brief fault of the disk may then go unseen")
-	f.StringArrayVar(&o.bar, "bar", nil, "an IP `address`, with or without a port, that jobs must not connect to; may repeat")
+	f.Func("bar", "keep jobs from an IP `address`, with or without a port, or from a range such as 10.0.0.0/8; they then have only TCP; may repeat", func(text string) error {
+		barred, err := fence.ParseRange(text)
+		o.Barred = append(o.Barred, barred)
+		return err
+	})
+	f.Func("network", "the `reach` of jobs: open, or grid-only for nothing but their inputs and their own processes (default: open)", func(text string) error {
+		if o.GridOnly = text == "grid-only"; !o.GridOnly && text != "open" {
+			return errors.New("it must be open or grid-only")
+		}
+		return nil
+	})
+	f.BoolVar(&o.PinCores, "pin-cores", false, "hold each job to as many processors as it has cores")
 	f.BoolVar(&o.Unguarded, "allow-unguarded", false, "run even if the machine cannot trace jobs or keep them from a cloud's metadata service, and do both where it can")
 	f.BoolVar(&o.Unbarred, "lend-metadata", false, "let jobs reach the cloud's metadata service, and so the machine's credentials")
 	f.Var((*units.Duration)(&o.Notice), "notice", "how long the machine stays after SIGTERM")
@@ -177,13 +187,6 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 		if cfg.Cloud, err = cloud.New(o.cloud, o.cloudAddress); err != nil {
 			return cfg, usagef("--cloud: %w", err)
 		}
-	}
-	for _, text := range o.bar {
-		address, err := fence.Parse(text)
-		if err != nil {
-			return cfg, usagef("--bar: %w", err)
-		}
-		cfg.Barred = append(cfg.Barred, address)
 	}
 	host, _ := os.Hostname() // the rest will do
 	host, _, _ = strings.Cut(host, ".")

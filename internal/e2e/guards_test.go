@@ -34,7 +34,7 @@ func guards(t *testing.T) map[string]guard {
 	t.Helper()
 	central := func(roles string) guard { return guard{"matchmaker-0", auth.Control, roles} }
 	services := map[string]guard{
-		"Grid": central(servers), "Grid.Enter": central("site"), "Grid.Renew": central("site"), "Admin": central("admin"),
+		"Grid": central(servers), "Grid.Enter": central("site"), "Grid.Renew": central("site"), "Admin": central("admin"), "Upkeep": central("admin site"),
 		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"), "Software": central("user admin"),
 		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Replicas": central("origin"), "Custody.Tombstones": central("store"), "Custody.DropCopies": central("store"),
 		"Releases": central("admin"), "Releases.ForSite": central("site"), "Releases.FindBuild": central("relay"),

@@ -27,7 +27,7 @@ func callsByRole() map[api.Role]string {
 			Datasets/ListDatasets Datasets/ShowDataset Datasets/WarmDataset Datasets/Open Secrets/GetPathKey`,
 		api.Role_ROLE_ADMIN: `Admin/GetDirectory Admin/Apply Admin/IssueToken Admin/ListTokens Admin/Link Admin/DrainSite Admin/Revoke Admin/SetNodeState Admin/RotateKey
 			Admin/NoteBackup Admin/ListActs Outputs/Verify Quorum/Standing Quorum/DeclareLost Releases/GetRollout Releases/ReserveBuild Releases/AddRelease Releases/SetRelease Releases/RemoveRelease`,
-		api.Role_ROLE_SITE:   `Grid/Enter Grid/Renew Demand/Offer Releases/ForSite`,
+		api.Role_ROLE_SITE:   `Grid/Enter Grid/Renew Upkeep/GetDowntimes Upkeep/SetDowntime Upkeep/EndDowntimes Demand/Offer Releases/ForSite`,
 		api.Role_ROLE_RELAY:  `Grid/Join Grid/Watch Dispatch/Push Dispatch/Pull Dispatch/Alive Stocks/List Stocks/Fetch Stocks/Return Releases/FindBuild`,
 		api.Role_ROLE_CACHE:  `Warmth/Tell Warmth/Orders Custody/Ended`,
 		api.Role_ROLE_STORE:  `Outputs/Whereabouts Custody/Tombstones Custody/DropCopies`,

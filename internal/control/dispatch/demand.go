@@ -78,6 +78,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		if req.GetTimeS() > 0 {
 			m.Deadline = r.now + req.GetTimeS()
 		}
+		m.Deadline = at.deadline("", m.Deadline)
 		m.Tags, m.User = at.vouch(m.Tags), auth.Caller(ctx).GetOnlyUser()
 		m.OneUser = m.User != ""
 		f.machine = m
@@ -93,7 +94,8 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		r.sites.sched.SetSupply(key, m, f.supply)
 		m.Place = retry.Place(at.name, "", "")
 		if !r.health.Stores.Full && !at.draining {
-			resp.Wanted = uint32(r.sites.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown), f.likely(at.name, m)...))
+			life := min(cmp.Or(req.GetTimeS(), unknown), cmp.Or(at.deadline("", 0), unknown)-r.now)
+			resp.Wanted = uint32(r.sites.sched.Wanted(key, m, life, f.likely(at.name, m)...))
 			if !req.GetDryRun() {
 				r.repack(site.GetRegion())
 			}

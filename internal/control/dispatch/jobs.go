@@ -30,6 +30,7 @@ type attempt struct {
 	displaced  bool      // it is to save and leave
 	moved      bool      // and that because it would end sooner elsewhere
 	outlasted  bool      // or because the attempt that it raced has gone
+	sentAway   float64   // when it was last told to leave for a downtime
 	racesFrom  uint32    // as in api.Attempt
 	rival      *attempt  // that it races, or that races it
 	seen       bool      // its pilot has listed it

@@ -70,6 +70,9 @@ func (r *reconciler) live() *api.GridState {
 		at := r.sites.get(site.GetName())
 		t := at.tally
 		site.ReadLimitBytesPerS = r.caches.sched.ReadLimit(site.GetRegion(), site.GetName())
+		for _, down := range at.downtimes {
+			site.Downtimes = append(site.Downtimes, down.Downtime)
+		}
 		site.Lost = at.absent.lost(r.generation)
 		site.Draining, site.Unisolated, site.Versions = at.draining, t.unisolated, maps.Clone(at.versions)
 		site.Pilots, site.Cores, site.CoresBusy, site.BusyPilots = t.pilots, t.cores, t.computing+t.stalled, maps.Clone(at.busy)
@@ -106,7 +109,7 @@ type tally struct {
 // recount brings p's part of its site's tally up to date.
 func (r *reconciler) recount(p *pilot) {
 	var now tally
-	if !p.expired && p.request != nil && (p.enrolled || !r.health.Fit(&p.health) || len(p.attempts) > 0 || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
+	if !p.expired && p.request != nil && (p.enrolled || !r.health.Fit(&p.health) || len(p.attempts) > 0 || (p.site.draining || p.isDown()) && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
 		now.perHour, _ = p.price()
 		now.memory, now.gpus = p.request.GetMachine().GetTotal().GetMemoryBytes(), p.request.GetMachine().GetTotal().GetGpus()

@@ -179,7 +179,7 @@ func (r *reconciler) reconcile(p *pilot) {
 			reply.response.Stop = append(reply.response.Stop, h.GetId())
 		}
 		a := r.own(p, h.GetId())
-		if a != nil && a.displaced && (h.GetMovable() || a.outlasted || a.moved && (a.task.Checkpoints || a.id.Handout != 0)) { // which cannot be trimmed instead
+		if a != nil && (r.sendsAway(a, h) || a.displaced && (h.GetMovable() || a.outlasted || a.moved && (a.task.Checkpoints || a.id.Handout != 0))) { // which cannot be trimmed instead
 			reply.response.Displace = append(reply.response.Displace, h.GetId())
 		}
 		if a != nil && a.trimTo != 0 && a.trimTo != h.GetTrimmedTo() {
@@ -339,7 +339,7 @@ func (r *reconciler) enrol(p *pilot) {
 		r.health.Complain(&p.health, api.TooOld("pilot "+p.name).Error(), orphanLeases*r.lease())
 	}
 	p.dismissed = r.sites.overdraws(p) || p.dismissed
-	takesWork := !req.GetLeaving() && !p.dismissed && (!p.site.draining || len(p.site.finishing) > 0) && p.hungUp == 0 && r.health.Fit(&p.health)
+	takesWork := !p.isDown() && !req.GetLeaving() && !p.dismissed && (!p.site.draining || len(p.site.finishing) > 0) && p.hungUp == 0 && r.health.Fit(&p.health)
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {
@@ -352,6 +352,7 @@ func (r *reconciler) enrol(p *pilot) {
 		if req.TimeLeftS != nil {
 			m.Deadline = p.asked + req.GetTimeLeftS()
 		}
+		m.Deadline = p.site.deadline(req.GetMachine().GetHost(), m.Deadline)
 		if tasks := p.site.finishing; p.site.draining {
 			m.Finishing = func(task uint64) bool { return slices.Contains(tasks, task) }
 		}

@@ -33,6 +33,8 @@ type Config struct {
 	// Copies says whether outputs still have the copies that their receipts speak of. With nil the receipts alone decide.
 	Copies func(context.Context, []*api.Stored) []receipts.Verdict
 	Known  func(addition uint32) bool // whether every matchmaker knows an addition to the log
+	// Logged, if set, is the directory as the log has it. The node's own is a moment behind that.
+	Logged func() *api.Directory
 	// Secret is as in binding.Builder.
 	Secret func() []byte
 	// Kept, if set, returns once a restore would bring back all that has been read from the log.

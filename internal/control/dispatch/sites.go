@@ -32,6 +32,7 @@ type site struct {
 	busy      map[string]uint32   // those of them that have an attempt, by their region
 	absent    absentees
 	draining  bool
+	downtimes []downtime                 // that are not over
 	finishing []uint64                   // the tasks whose pieces it takes all the same
 	tags      map[string]map[uint64]bool // that it has for the tasks that are limited to it
 }
@@ -42,7 +43,7 @@ func (ss *sites) get(name string) *site {
 			name: name, factories: map[string]*factory{}, silent: map[string]*factory{}, pilots: map[string]*pilot{}, namesakes: map[*pilot]bool{},
 			versions: map[string]uint32{}, busy: map[string]uint32{}, tags: map[string]map[uint64]bool{},
 		}
-		ss.byName[name].follow(ss.dir)
+		ss.byName[name].follow(ss.generation)
 	}
 	return ss.byName[name]
 }

@@ -65,7 +65,7 @@ func (ss *sites) drain() {
 	unfit := sync.OnceValue(ss.unfit)
 	for _, name := range slices.Sorted(maps.Keys(ss.byName)) {
 		s := ss.byName[name]
-		changed, was := s.follow(ss.dir), s.finishing
+		changed, was := s.follow(ss.generation), s.finishing
 		if s.finishing = ss.stranded(s, unfit); changed || !slices.Equal(was, s.finishing) {
 			ss.reenrol(s)
 		}
@@ -114,10 +114,15 @@ func (ss *sites) unfit() map[string][]uint64 {
 }
 
 // follow takes what the directory says of the site, and reports whether that is news. One that is not listed is draining.
-func (s *site) follow(d *api.Directory) (changed bool) {
-	listed := d.Site(s.name)
-	region, draining := listed.GetRegion(), listed == nil || slices.Contains(d.GetDrainingSites(), s.name)
-	changed = region != s.region || draining != s.draining
+func (s *site) follow(g *generation) (changed bool) {
+	d := g.dir
+	if g.Logged != nil {
+		d = g.Logged()
+	}
+	listed, was := d.Site(s.name), s.downtimes
+	s.downtimes = downtimesOf(d, s.name, g)
+	region, draining := listed.GetRegion(), listed == nil || slices.Contains(d.GetDrainingSites(), s.name) || s.stateOf("") >= finishing
+	changed = region != s.region || draining != s.draining || !slices.EqualFunc(was, s.downtimes, downtime.same)
 	s.region, s.draining = region, draining
 	return changed
 }

@@ -108,9 +108,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept,
+		Logged:    func() *api.Directory { return m.registry.State().GetDirectory() },
 		LogsHours: true, Secret: func() []byte { return m.registry.State().GetCaKey() }})
 	dispatcher.Mount(handle)
-	members.OldKeyUsers, members.Logger = dispatcher.OldKeyUsers, n.Log
+	members.OldKeyUsers, members.Drained, members.Logger = dispatcher.OldKeyUsers, dispatcher.Drained, n.Log
 	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })
 	large := func() bool { return dispatcher.Attempts() >= manyAttempts }
 	go garbage.Unhurry(ctx, large)

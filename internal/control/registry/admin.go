@@ -79,24 +79,6 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	return resp, err
 }
 
-// DrainSite implements api.AdminHandler.
-func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*api.DrainSiteResponse, error) {
-	_, err := s.change(ctx, func(s *State) error {
-		d := s.Directory
-		s.Act = actOf(ctx, "site %s %s", map[bool]string{false: "drain", true: "resume"}[req.Resume], req.Name)
-		switch {
-		case req.Resume && slices.Contains(d.DrainingSites, req.Name):
-			d.DrainingSites = slices.DeleteFunc(d.DrainingSites, func(name string) bool { return name == req.Name })
-		case d.Site(req.Name) == nil:
-			return fmt.Errorf("there is no site %q: see `tess grid`", req.Name)
-		case !req.Resume:
-			d.DrainingSites = with(d.DrainingSites, req.Name)
-		}
-		return nil
-	})
-	return new(api.DrainSiteResponse), err
-}
-
 // SetNodeState implements api.AdminHandler.
 func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest) (*api.SetNodeStateResponse, error) {
 	state, err := s.latest(ctx)

@@ -18,6 +18,8 @@ func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api
 	handle(api.GridRenewProcedure, grid, api.Role_ROLE_SITE)
 	path, admin := api.NewAdminHandler(s, connect.WithReadMaxBytes(maxRequest))
 	handle(path, fenced(admin), api.Role_ROLE_ADMIN)
+	path, upkeep := api.NewUpkeepHandler(s, connect.WithReadMaxBytes(maxRequest))
+	handle(path, fenced(upkeep), api.Role_ROLE_ADMIN, api.Role_ROLE_SITE)
 	path, secrets := api.NewSecretsHandler(s, connect.WithReadMaxBytes(maxRequest))
 	handle(path, secrets, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
 	path, rollout := api.NewReleasesHandler(releases{s}, connect.WithReadMaxBytes(maxRequest))

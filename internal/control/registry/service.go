@@ -38,6 +38,8 @@ type Service struct {
 
 	// OldKeyUsers, if set, names the pilots and factories that need a key before the given one. Its errors are Connect errors.
 	OldKeyUsers func(ctx context.Context, newest uint32, distrusted []string) ([]string, error)
+	// Drained, if set, returns once the dispatcher follows what is logged of a site. Its errors are Connect errors.
+	Drained func(ctx context.Context, site string) error
 	// Logger, if set, hears of each act.
 	Logger *slog.Logger
 

@@ -3,6 +3,7 @@ package stock
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,7 +17,7 @@ type Post struct {
 	Keeper    uint64 // as it gives that to pilots
 	Rank, Of  int
 	Directory *api.Directory
-	NowMs     int64 // only ever shown
+	NowMs     int64 // is shown, and compared with downtimes
 	Random    func() uint64
 	Lend      func(b *api.Binding, tokenID string) // as auth.Lend
 }
@@ -117,11 +118,17 @@ func (l *Ledger) Hand(now float64, ask *api.Ask, post Post) (handouts []*api.Bin
 		post.Directory.Site(site).GetRegion() != ask.GetPilot().GetRegion() || slices.Contains(post.Directory.GetDrainingSites(), site) {
 		return nil
 	}
+	left, limited := post.Directory.WorkLeft(site, req.GetMachine().GetHost(), time.UnixMilli(post.NowMs))
+	if limited && left == 0 {
+		return nil
+	}
 	if l.counter == nil {
 		l.openCounter(post)
 	}
 	for free := req.GetLocal().GetFree().Vector(); free.Cores > 0 && l.sightings < maxSightings; {
-		t := l.next(now, func(t *api.Ticket) bool { return fits(t, ask, free) })
+		t := l.next(now, func(t *api.Ticket) bool {
+			return fits(t, ask, free) && (!limited || t.GetNeeds().GetTimeS() <= left.Seconds())
+		})
 		if t == nil {
 			break
 		}

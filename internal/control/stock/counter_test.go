@@ -16,7 +16,9 @@ func alone(seq uint64, cores uint32) *api.Ask {
 
 func hand(l *stock.Ledger, now float64, ask *api.Ask) []*api.Binding {
 	l.Hear(now, ask)
-	return l.Hand(now, ask, stock.Post{Directory: &api.Directory{DrainingSites: []string{"draining"}}, Random: rand.Uint64})
+	return l.Hand(now, ask, stock.Post{Directory: &api.Directory{DrainingSites: []string{"draining"}, Downtimes: []*api.Downtime{
+		{Site: "a-host", Host: "wn1"}, {Site: "soon", FromMs: 1000},
+	}}, Random: rand.Uint64})
 }
 
 func TestAJobGoesOnlyWhereTheLeaderWouldLetIt(t *testing.T) {
@@ -31,6 +33,8 @@ func TestAJobGoesOnlyWhereTheLeaderWouldLetIt(t *testing.T) {
 		"one user":  func(_ *api.Ticket, a *api.Ask) { a.Request.Machine.OneUser = true },
 		"leaving":   func(_ *api.Ticket, a *api.Ask) { a.Request.Leaving = true },
 		"draining":  func(_ *api.Ticket, a *api.Ask) { a.Pilot.Site = "draining" },
+		"host":      func(_ *api.Ticket, a *api.Ask) { a.Pilot.Site, a.Request.Machine.Host = "a-host", "WN1.example.org" },
+		"downtime":  func(t *api.Ticket, a *api.Ask) { t.Needs.TimeS, a.Pilot.Site = 2, "soon" },
 		"site": func(t *api.Ticket, a *api.Ask) {
 			t.Needs.Tags = []string{api.SitesTag([]string{"other"})}
 			a.Request.Machine.Tags = t.GetNeeds().GetTags()

@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 )
@@ -28,18 +27,6 @@ func Metadata() (b Barred) {
 		b = append(b, netip.AddrPortFrom(netip.MustParseAddr(address), 0))
 	}
 	return b
-}
-
-// Parse reads ADDRESS or ADDRESS:PORT.
-func Parse(text string) (netip.AddrPort, error) {
-	if address, err := netip.ParseAddr(text); err == nil {
-		return netip.AddrPortFrom(address, 0), nil
-	}
-	parsed, err := netip.ParseAddrPort(text)
-	if err != nil {
-		return parsed, fmt.Errorf("%q is not an IP address, with or without a port, such as 192.0.2.1 or [2001:db8::1]:80", text)
-	}
-	return parsed, nil
 }
 
 // Has reports whether a connection to that address would reach something barred.

@@ -19,15 +19,23 @@ func TestTheMetadataServicesAreBarredButForTheirDNS(t *testing.T) {
 	}
 }
 
-func TestAPortNarrowsWhatIsBarred(t *testing.T) {
-	for text, want := range map[string][2]bool{"192.0.2.1": {true, true}, "192.0.2.1:80": {true, false}, "[::ffff:192.0.2.1]:81": {false, true}, "2001:db8::1": {}} {
-		parsed, err := Parse(text)
-		b := Barred{parsed}
-		if got := [2]bool{b.Has(netip.MustParseAddrPort("192.0.2.1:80")), b.Has(netip.MustParseAddrPort("192.0.2.1:81"))}; err != nil || got != want {
-			t.Errorf("%s bars ports 80 and 81: %v (%v)", text, got, err)
+func TestARangeBarsItsAddressesHoweverTheyAreSpelt(t *testing.T) {
+	for text, want := range map[string]string{
+		"192.0.2.1": "YYYY--", "192.0.2.1:80": "Y-YY--", "[::ffff:192.0.2.1]:81": "-Y----", "2001:db8::1": "-----Y", "192.0.2.77/24": "YYYYY-",
+		"::ffff:192.0.2.0/120": "YYYYY-", "2001:db8::/32": "-----Y", "0.0.0.0/0": "YYYYY-", "::/0": "---Y-Y",
+	} {
+		parsed, err := ParseRange(text)
+		c, got := Confinement{Ranges: []Range{parsed}, NameServers: []netip.Addr{netip.MustParseAddr("192.0.2.53")}}, ""
+		for _, to := range []string{"192.0.2.1:80", "192.0.2.1:81", "[::ffff:192.0.2.1]:80", "[64:ff9b::c000:201]:80", "192.0.2.2:53", "[2001:db8::1%lo]:80"} {
+			got += map[bool]string{true: "Y", false: "-"}[c.bars(netip.MustParseAddrPort(to))]
+		}
+		if err != nil || got != want || c.bars(netip.MustParseAddrPort("192.0.2.53:53")) {
+			t.Errorf("%s bars %s, not %s, or the name server (%v)", text, got, want, err)
 		}
 	}
-	if _, err := Parse("example.org"); err == nil {
-		t.Error("a name passes for an address")
+	for _, text := range []string{"example.org", "192.0.2.0/33", "192.0.2.0/24:80", "192.0.2.1:0", ""} {
+		if _, err := ParseRange(text); err == nil {
+			t.Errorf("%q passes for a range", text)
+		}
 	}
 }

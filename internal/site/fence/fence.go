@@ -25,8 +25,10 @@ type Fence struct {
 	Lenient atomic.Bool
 
 	barred   Barred
+	confined Confinement
 	account  int
 	listener int
+	isListen func(arch uint32, number int32) bool
 
 	mu       sync.Mutex
 	latest   map[int]*attempt // by thread
@@ -61,7 +63,7 @@ func (a *attempt) keep(now answer) answer {
 
 // Raise puts the calling thread, which must be locked and have no_new_privs, and all that it starts behind a fence. That needs Linux 5.6.
 // account, if not zero, is the user and group as whom the programs run.
-func Raise(barred Barred, account int) (*Fence, error) {
+func Raise(barred Barred, confined Confinement, account int) (*Fence, error) {
 	ask := uint32(unix.SECCOMP_RET_USER_NOTIF)
 	fastOpen := func(call string, flags uint32) seccomp.Rule { // it fails as it does where a sysctl turns it off
 		return seccomp.Rule{Call: call, When: []seccomp.Test{seccomp.Has(flags, unix.MSG_FASTOPEN)}, Action: seccomp.Fail(unix.EOPNOTSUPP)}
@@ -70,14 +72,18 @@ func Raise(barred Barred, account int) (*Fence, error) {
 	for _, call := range []uint32{oldConnect, oldSendto, oldSendmsg, oldSendmmsg} {
 		rules = append(rules, seccomp.Rule{Call: "socketcall", When: []seccomp.Test{seccomp.Is(0, call)}, Action: ask})
 	}
-	if restrictRings() != nil { // programs then do without, as they must in most containers
+	if confined.Any() {
+		rules = append(rules, confiningRules()...)
+	}
+	if confined.Any() || restrictRings() != nil { // programs then do without, as they must in most containers
 		rules = append(rules, seccomp.Rule{Call: "io_uring_setup", Action: seccomp.Fail(unix.ENOSYS)})
 	}
 	listener, err := seccomp.Listen(seccomp.Build(rules))
 	if err != nil {
 		return nil, fmt.Errorf("seccomp: %w", err)
 	}
-	f := &Fence{barred: barred, account: account, listener: listener, latest: map[int]*attempt{}, woken: map[int]func(){}, own: map[int]bool{}}
+	f := &Fence{barred: barred, confined: confined, account: account, listener: listener, latest: map[int]*attempt{}, woken: map[int]func(){}, own: map[int]bool{}}
+	f.isListen = seccomp.Matcher("listen")
 	go f.serve()
 	return f, nil
 }
@@ -230,7 +236,7 @@ func (f *Fence) Waits(thread int) bool {
 // attemptFor returns the attempt that answers a notification, and whether that is yet to be made.
 func (f *Fence) attemptFor(n *notification) (a *attempt, fresh bool, err error) {
 	thread := int(n.thread)
-	fd, r, err := readRequest(n)
+	fd, r, err := f.readRequest(n)
 	if err != nil {
 		return nil, false, err
 	}

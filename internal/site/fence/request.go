@@ -20,6 +20,8 @@ import (
 type request struct {
 	inode   uint64 // of the socket
 	address string // a struct sockaddr
+	listens bool   // in place of a connection
+	backlog int
 	// Only programs for i386 have their data sent for them: socketcall keeps its flags in memory, where the filter cannot see them.
 	sends   bool
 	data    string
@@ -69,9 +71,12 @@ func (m *memory) address(at, size uint64) string {
 // mostSent is more than a datagram can hold. A stream's sender learns how much was sent.
 const mostSent = 256 << 10
 
-func readRequest(n *notification) (fd int, r request, err error) {
+func (f *Fence) readRequest(n *notification) (fd int, r request, err error) {
 	const socketcall = 102
 	m, args, call := &memory{thread: int(n.thread)}, n.args[:], oldConnect
+	if f.isListen(n.arch, n.number) {
+		return int(int32(args[0])), request{listens: true, backlog: int(int32(args[1]))}, nil
+	}
 	if n.arch == unix.AUDIT_ARCH_I386 && n.number == socketcall {
 		call = int(uint32(args[0]))
 		args = m.words(uint64(uint32(args[1])), map[int]int{oldConnect: 3, oldSendto: 6, oldSendmsg: 3, oldSendmmsg: 4}[call])
@@ -169,7 +174,13 @@ func family(address string) uint16 {
 
 // perform makes a thread's call, unless it is barred.
 func (f *Fence) perform(thread, socket int, r request) (n int, err error) {
-	if to, ok := internet(r.address); ok && f.barred.Has(to) {
+	if r.listens {
+		return 0, f.asAccount(func() error { return f.confined.listen(socket, r.backlog) })
+	}
+	if f.confined.Any() {
+		r.address = specified(r.address)
+	}
+	if to, ok := internet(r.address); ok && (f.barred.Has(to) || f.confined.bars(to) && !isMarked(to)) {
 		return 0, unix.EACCES
 	} else if ok && !r.sends {
 		return r.on(socket) // such a connection has the identity of whoever made the socket

@@ -97,7 +97,7 @@ func (p *Probe) attend(ctx context.Context, a *Attempt, args []string) error {
 	defer a.inputs.End()
 	defer a.inputs.Begin(func(error) {})()
 	a.box.Untraced = true
-	cmd := sandbox.Command{Args: args, Env: a.env, Threads: a.plan.MostThreads(), Stdout: a.stdout, Stderr: a.stderr}
+	cmd := sandbox.Command{Args: args, Env: a.env, Threads: a.plan.MostThreads(), Cores: a.plan.Cores(), Stdout: a.stdout, Stderr: a.stderr}
 	result, err := p.Attach(cmd, func(cmd sandbox.Command) (sandbox.Result, error) {
 		cmd, err := a.setup.inImage(a.box, cmd)
 		if err != nil {

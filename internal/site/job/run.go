@@ -117,7 +117,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	result, err := carryOut(ctx, sandbox.Command{
-		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Until: until,
+		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Cores: a.plan.Cores(), Until: until,
 		Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,
 	})
 	close(w.done)

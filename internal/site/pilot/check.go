@@ -70,6 +70,9 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 		found[4].Detail = fmt.Sprintf("jobs are held to theirs by watching, since %v", why)
 	}
 	found = append(found, p.checkTracing(), p.checkFence(), p.checkFuse())
+	if p.cfg.PinCores {
+		found = append(found, finding("cores", p.unpinned(), "each job is held to its own"))
+	}
 	if p.cfg.Invitation == nil {
 		return append(found, Finding{"grid", Limited, "not tried: add --join"})
 	}
@@ -99,12 +102,18 @@ func (p *Pilot) checkFence() Finding {
 		return finding("network", p.unfenced(), "")
 	case why != nil:
 		return Finding{"network", Limited, fmt.Sprintf("jobs could reach a cloud's metadata service (%v)", why)}
+	case p.cfg.GridOnly:
+		return finding("network", nil, "jobs reach only their inputs and their own processes")
 	case p.cfg.Unbarred:
 		return Finding{"network", Limited, "jobs could reach a cloud's metadata service (--lend-metadata)"}
 	case p.boxes.Isolation() != nil:
 		return Finding{"network", Limited, "jobs cannot connect to a cloud's metadata service, but could have another of this account's processes do so"}
 	}
-	return finding("network", nil, "jobs are kept from clouds' metadata services")
+	kept := []string{"clouds' metadata services"}
+	for _, r := range p.cfg.Barred {
+		kept = append(kept, r.String())
+	}
+	return finding("network", nil, "jobs are kept from %s", strings.Join(kept, ", "))
 }
 
 func (p *Pilot) tryJob(ctx context.Context) error {

@@ -4,17 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"net/netip"
+	"os"
+	"strings"
 
 	"example.org/tess/internal/site/fence"
 )
 
-// barred lists what jobs must not connect to.
+// barred lists the metadata services that jobs must not connect to.
 func (cfg *Config) barred() (fence.Barred, error) {
 	if cfg.Unbarred {
-		return cfg.Barred, nil
+		return nil, nil
 	}
-	barred := slices.Concat(cfg.Barred, fence.Metadata())
+	barred := fence.Metadata()
 	if cfg.Cloud == nil {
 		return barred, nil
 	}
@@ -27,6 +29,22 @@ func (cfg *Config) barred() (fence.Barred, error) {
 	return append(barred, moved...), nil
 }
 
+// confinement is what the site has asked for.
+func (cfg *Config) confinement() fence.Confinement {
+	c := fence.Confinement{Ranges: cfg.Barred, GridOnly: cfg.GridOnly}
+	if len(c.Ranges) > 0 {
+		conf, _ := os.ReadFile("/etc/resolv.conf") // without it the machine has none
+		for line := range strings.Lines(string(conf)) {
+			if words := strings.Fields(line); len(words) > 1 && words[0] == "nameserver" {
+				if address, err := netip.ParseAddr(words[1]); err == nil {
+					c.NameServers = append(c.NameServers, address.Unmap().WithZone(""))
+				}
+			}
+		}
+	}
+	return c
+}
+
 // A pilot that cannot guard its jobs takes none, unless its site has said that it may.
 
 // unfenced says why the pilot must not work here, if it cannot keep jobs from what it should.
@@ -35,6 +53,8 @@ func (p *Pilot) unfenced() error {
 	switch why := cmp.Or(p.boxes.Fencing(), p.boxes.Isolation()); {
 	case why != nil && len(p.cfg.Barred) > 0:
 		return fmt.Errorf("jobs cannot be kept from what --bar names: %w", why)
+	case why != nil && p.cfg.GridOnly:
+		return fmt.Errorf("jobs cannot be kept to the grid, as --network grid-only asks: %w", why)
 	case p.cfg.Unbarred:
 	case p.cfg.Cloud == nil && (p.cfg.Unguarded || p.cfg.NoNamespaces && p.boxes.Fencing() == nil):
 	case why != nil:

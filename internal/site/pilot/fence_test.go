@@ -39,3 +39,37 @@ func TestAJobReachesNeitherTheMetadataServiceNorWhatIsBarred(t *testing.T) {
 		t.Errorf("without namespaces: %v\n%s", err, out)
 	}
 }
+
+func TestAConfinedJobReadsItsStreamsAndNothingElse(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("/usr/bin/curl"); err != nil {
+		t.Skip("needs curl")
+	}
+	g := startGrid(t, 0)
+	if said, _, _ := g.Try("pilot", "--check", "--slots", "2", "--network", "grid-only", "--pin-cores"); !strings.Contains(said, "jobs reach only") || !strings.Contains(said, "held to its own") {
+		t.Skip(said)
+	}
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "FALSE") }))
+	defer service.Close()
+	g.Write(g.Archive, "d/one", []byte("TRUE"))
+	g.Run("dataset", "add", "d", "d/")
+	for i, flags := range [][]string{{"--network", "grid-only"}, {"--bar", "127.0.0.0/8"}} {
+		tag := fmt.Sprint("p", i)
+		startPilot(t, g, tag, append(flags, "--tag", tag, "--pin-cores")...)
+		task := g.Run("submit", "--require", tag, "--dataset", "d", "--stream", "--", "sh", "-c",
+			`{ for url; do curl -s --noproxy '*' $url; echo $?; done; env -u OMP_NUM_THREADS nproc; } | xargs`, "sh", "{input}", service.URL)
+		g.Run("wait", task)
+		if got := g.Run("logs", task+".0", "--stdout"); got != "TRUE0 7 1" {
+			t.Errorf("with %s its input, the machine's service and its processors are %q", flags, got)
+		}
+	}
+	for cause, flags := range map[string][]string{
+		"cannot be kept to the grid": {"--no-namespaces", "--network", "grid-only"}, "cannot be held to their cores": {"--no-namespaces", "--pin-cores", "--slots", "1"},
+		"lower --slots": {"--pin-cores", "--slots", "5000"},
+	} {
+		join := []string{"pilot", "--join", g.Run("admin", "token", "issue", "site", "r0-s0"), "--dir", t.TempDir(), "--any-user", "--allow-unguarded", "--lend-metadata"}
+		if _, said, code := g.Try(append(join, flags...)...); code != 1 || !strings.Contains(said, cause) {
+			t.Errorf("with %s it exits %d: %s", flags, code, said)
+		}
+	}
+}

@@ -28,7 +28,12 @@ func (p *Pilot) inspect() error {
 	var err error
 	boxes := sandbox.Config{
 		Dir: p.folder.cells(), Mounts: cfg.Mounts, Hide: cfg.Hide, Elsewhere: cfg.Elsewhere, MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
-		NoTracing: cfg.NoTracing, NoFuse: cfg.NoFuse, StandIn: cfg.StandIn,
+		NoTracing: cfg.NoTracing, NoFuse: cfg.NoFuse, StandIn: cfg.StandIn, Confined: cfg.confinement(),
+	}
+	if cfg.PinCores {
+		if boxes.Cores, err = p.claimCores(int(total.Cores)); err != nil {
+			return err
+		}
 	}
 	if boxes.Barred, err = cfg.barred(); err != nil {
 		return err

@@ -71,8 +71,14 @@ type Config struct {
 	// StandIn is as in sandbox.Config.
 	StandIn func(*sandbox.Sandbox) sandbox.Runner
 	// Barred is what jobs must not connect to, besides the clouds' metadata services. Unbarred lets them reach those.
-	Barred   fence.Barred
+	Barred   []fence.Range
 	Unbarred bool
+	// GridOnly bars everything but their inputs and their own processes. It is off since some jobs read databases, such as
+	// those of calibrations. A site that must keep jobs off its network turns it on. See journal/confinement.md.
+	GridOnly bool
+	// PinCores holds each job to as many processors as it has cores. It is off since a job can then use no idle ones, and the machine
+	// needs a processor for each slot. A site whose machines have other users turns it on. See journal/confinement.md.
+	PinCores bool
 	// Unguarded works even if the machine lets jobs be neither traced nor kept from those services.
 	Unguarded bool
 
@@ -100,6 +106,7 @@ type Pilot struct {
 	folder  *folder
 	boxes   *sandbox.Host
 	gpus    *gpu.Pool
+	cores   coreClaims
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder
 	notice  *notice
@@ -134,6 +141,7 @@ func (p *Pilot) Close() {
 	if p.boxes != nil {
 		p.boxes.Close()
 	}
+	p.cores.release()
 	p.folder.remove()
 }
 
@@ -163,7 +171,7 @@ func (p *Pilot) exposure() error {
 
 // Run works until the pilot has left after a notice, or ctx ends, which kills its jobs.
 func (p *Pilot) Run(ctx context.Context) error {
-	if err := cmp.Or(p.exposure(), errors.Join(p.untraced(), p.unfenced())); err != nil {
+	if err := cmp.Or(p.exposure(), errors.Join(p.untraced(), p.unfenced(), p.unpinned())); err != nil {
 		return err
 	}
 	held, release := p.folder.lock.Guard(ctx)

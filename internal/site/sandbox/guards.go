@@ -19,7 +19,9 @@ import (
 // guards are the tracer and the fence, as far as this machine allows them.
 type guards struct {
 	tracing, fencing error // why not
+	pinning          error
 	barred           fence.Barred
+	confined         fence.Confinement
 }
 
 // Tracing returns nil if programs are traced, and otherwise why they are not.
@@ -32,24 +34,32 @@ func (c *Sandbox) Traces() bool { return c.owner.Tracing() == nil }
 // One that is not isolated could still have another process of the account connect for it.
 func (h *Host) Fencing() error { return h.guards.fencing }
 
+// Pinning returns nil if programs are held to their share of Config.Cores, and otherwise why they are not.
+func (h *Host) Pinning() error { return h.guards.pinning }
+
 // tryGuards fails if a fault keeps it from finding out. It needs to know whether sandboxes are isolated.
 func (h *Host) tryGuards(cfg Config) error {
 	g := &h.guards
-	var tracingErr, fencingErr error
+	var tracingErr, fencingErr, pinningErr error
 	var trying sync.WaitGroup
 	if cfg.NoTracing {
 		g.tracing = errors.New("tracing is turned off")
 	} else {
 		trying.Go(func() { g.tracing, tracingErr = tracingTrial.try() })
 	}
-	if len(cfg.Barred) > 0 {
+	if h.cores != nil {
+		trying.Go(func() { g.pinning, pinningErr = pinningTrial.try() })
+	}
+	if cfg.Confined.Any() {
+		g.fencing, fencingErr = confiningTrial.try()
+	} else if len(cfg.Barred) > 0 {
 		g.fencing, fencingErr = fencingTrial.try()
 	}
 	trying.Wait()
 	if g.fencing == nil {
-		g.barred = cfg.Barred
+		g.barred, g.confined = cfg.Barred, cfg.Confined
 	}
-	if err := cmp.Or(tracingErr, fencingErr); err != nil {
+	if err := cmp.Or(tracingErr, fencingErr, pinningErr); err != nil {
 		return fmt.Errorf("cannot tell whether this machine lets jobs be traced and fenced in (try again): %w", err)
 	}
 	return nil
@@ -61,9 +71,11 @@ type trial string
 const (
 	trialName = "tess-trial"
 
-	tracingTrial trial = "trace"
-	fencingTrial trial = "fence"
-	connecting   trial = "connect" // the program that the last starts
+	tracingTrial   trial = "trace"
+	fencingTrial   trial = "fence"
+	connecting     trial = "connect" // the program that the last starts
+	confiningTrial trial = "confine"
+	pinningTrial   trial = "pin"
 
 	exitRefused = 3
 )
@@ -99,16 +111,14 @@ func (t trial) run() int {
 	}
 	runtime.LockOSThread()
 	err := dropPrivileges(false)
-	if err == nil && t == tracingTrial {
-		err = tryTracing()
-	} else if err == nil {
-		err = tryFencing()
+	if err == nil {
+		err = map[trial]func() error{tracingTrial: tryTracing, fencingTrial: tryFencing, confiningTrial: tryConfining, pinningTrial: tryPinning}[t]()
 	}
 	if err == nil {
 		return 0
 	}
 	_, _ = unix.Write(supervisorFD, []byte(err.Error()))
-	if errors.Is(err, trace.ErrRefused) || errors.Is(err, errNoFence) {
+	if errors.Is(err, trace.ErrRefused) || errors.Is(err, errNoFence) || errors.Is(err, errNoPin) {
 		return exitRefused
 	}
 	return 1
@@ -139,8 +149,15 @@ func tryTracing() error {
 
 var errNoFence = errors.New("connections cannot be checked, which needs Linux 5.6 and leave to inspect processes")
 
+func tryConfining() error {
+	if err := fence.TryConfining(); err != nil {
+		return fmt.Errorf("%w: %w", errNoFence, err)
+	}
+	return tryFencing()
+}
+
 func tryFencing() error {
-	if _, err := fence.Raise(nil, 0); err != nil {
+	if _, err := fence.Raise(nil, fence.Confinement{}, 0); err != nil {
 		return fmt.Errorf("%w: %w", errNoFence, err)
 	}
 	end := runToEnd(trace.Program{Path: "/proc/self/exe", Args: []string{trialName, string(connecting)}}, nil)
@@ -164,13 +181,13 @@ func connectToNothing() int {
 }
 
 // fenceIn raises the fence before the first program, if there is to be one.
-func (k *supervisor) fenceIn(barred fence.Barred) (err error) {
-	if k.fence == nil && len(barred) > 0 {
+func (k *supervisor) fenceIn(barred fence.Barred, confined fence.Confinement) (err error) {
+	if k.fence == nil && (len(barred) > 0 || confined.Any()) {
 		account := 0
 		if k.Root != "" { // or programs have the pilot's
 			account = k.Who.account()
 		}
-		if k.fence, err = fence.Raise(barred, account); err != nil {
+		if k.fence, err = fence.Raise(barred, confined, account); err != nil {
 			return fmt.Errorf("%w: %w", errNoFence, err)
 		}
 		k.fence.Lenient.Store(k.Root == "")

@@ -47,6 +47,10 @@ type Config struct {
 	NoFuse bool
 	// Barred is what isolated programs cannot connect to.
 	Barred fence.Barred
+	// Confined is what the site keeps them from besides.
+	Confined fence.Confinement
+	// Cores, if set, are the processors among which each program is held to as many as its Command says.
+	Cores []int
 	// StandIn, if set, makes what each sandbox has in place of processes. It is for internal/simgrid.
 	StandIn func(*Sandbox) Runner
 }
@@ -63,6 +67,7 @@ type Host struct {
 	dated     bool // see DatesEveryWrite
 	isolation error
 	guards    guards
+	cores     *corePool // nil unless programs are pinned
 	fuse      error
 	layout    *os.File // see meetOthers
 	cgroups   string   // the parent of the sandboxes' control groups, if they have any
@@ -94,7 +99,7 @@ func New(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{dir: dir, system: systemMounts(), maxIdle: cfg.MaxIdle, dated: datesEveryWrite(dir), standIn: cfg.StandIn}
+	h := &Host{dir: dir, system: systemMounts(), maxIdle: cfg.MaxIdle, dated: datesEveryWrite(dir), standIn: cfg.StandIn, cores: newCorePool(cfg.Cores)}
 	if h.who, err = currentIdentity(); err != nil {
 		return nil, err
 	}

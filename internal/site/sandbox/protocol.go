@@ -46,7 +46,9 @@ type launch struct {
 	Threads   int
 	Disk      int64
 	KillTicks int
-	Barred    fence.Barred // the same for every run
+	Barred    fence.Barred      // the same for every run
+	Confined  fence.Confinement // likewise
+	Cores     []int             // the processors to hold it to, if any
 	Traced    bool
 	NoLoans   bool
 	Sums      string   // as in trace.Options

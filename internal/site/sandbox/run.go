@@ -24,6 +24,8 @@ type Command struct {
 	Grows func() (ended func())
 	// Threads, if not zero, is the most that its processes may have in all.
 	Threads int
+	// Cores is how many processors it gets, where the host pins programs. 0 is one.
+	Cores int
 	// Disk is what it may write, which the caller must see to.
 	Disk int64
 
@@ -83,6 +85,11 @@ func (c supervised) Run(ctx context.Context, cmd Command) (Result, error) {
 	var ledger string
 	cmd.Env, ledger = withLedger(cmd.Env, c.Temp(), traced)
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Temp()}, cmd.Env...)
+	if c.owner.guards.confined.Any() { // names are then looked up over TCP
+		cmd.Env = append([]string{"RES_OPTIONS=use-vc"}, cmd.Env...)
+	}
+	cores, giveBack := c.owner.cores.take(max(cmd.Cores, 1))
+	defer giveBack()
 	if !c.isolated {
 		cmd.Env = append(cmd.Env, markName+c.dir+"/")
 	}
@@ -114,7 +121,7 @@ func (c supervised) Run(ctx context.Context, cmd Command) (Result, error) {
 	if err == nil {
 		run := &launch{
 			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
-			Barred: c.owner.guards.barred, Traced: traced, NoLoans: cmd.NoLoans, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
+			Barred: c.owner.guards.barred, Confined: c.owner.guards.confined, Cores: cores, Traced: traced, NoLoans: cmd.NoLoans, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
 		}
 		uses, list := c.startUses(run, cmd.Contained)
 		defer func() { uses.end(err == nil && result.StartError == "") }()

@@ -41,7 +41,7 @@ func (k *supervisor) start(d delivery, images *imager) (r *trace.Run, done func(
 	for _, folder := range k.rebuilt {
 		p.Private = append(p.Private, int(folder.Fd()))
 	}
-	if err := k.fenceIn(d.Run.Barred); err != nil {
+	if err := cmp.Or(pin(&p, d.Run.Cores), k.fenceIn(d.Run.Barred, d.Run.Confined)); err != nil {
 		return nil, nil, err
 	}
 	if threads := uint64(2 * d.Run.Threads); threads > 0 && k.Root != "" && countsPerNamespace() { //nolint:gosec // it is not negative
@@ -97,7 +97,7 @@ func startFailure(err error) Result {
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
 	short := slices.Contains([]syscall.Errno{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE}, errno) ||
-		trace.IsFault(errno) || errors.Is(err, trace.ErrRefused) || errors.Is(err, errNoFence)
+		trace.IsFault(errno) || errors.Is(err, trace.ErrRefused) || errors.Is(err, errNoFence) || errors.Is(err, errNoPin)
 	return Result{StartError: err.Error(), ExitCode: 127, Shortage: short}
 }
 

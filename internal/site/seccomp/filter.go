@@ -82,6 +82,20 @@ func only(t Test, body ...unix.SockFilter) code {
 	return append(code{test, {Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(body))}}, body...)
 }
 
+// arches are in the order of the columns of numbers.
+func arches() []uint32 {
+	return []uint32{unix.AUDIT_ARCH_X86_64, unix.AUDIT_ARCH_I386, unix.AUDIT_ARCH_AARCH64, unix.AUDIT_ARCH_ARM}
+}
+
+// Matcher returns what tells a call by its architecture and number.
+func Matcher(call string) func(arch uint32, number int32) bool {
+	row := numbers()[call]
+	return func(arch uint32, number int32) bool {
+		column := slices.Index(arches(), arch)
+		return column >= 0 && row[column] == int(number)
+	}
+}
+
 // Build returns the filter for the rules, of which the first that fits a call counts. Calls of the x32 interface fail.
 func Build(rules []Rule) *unix.SockFprog {
 	const x32 = 1 << 30
@@ -89,7 +103,6 @@ func Build(rules []Rule) *unix.SockFprog {
 	if runtime.GOARCH == "arm64" {
 		first = 2
 	}
-	arches := []uint32{unix.AUDIT_ARCH_X86_64, unix.AUDIT_ARCH_I386, unix.AUDIT_ARCH_AARCH64, unix.AUDIT_ARCH_ARM}
 	table, filter := numbers(), code{load(archAt)}
 	for column := first; column < first+2; column++ {
 		byNumber := map[int]code{}
@@ -103,7 +116,7 @@ func Build(rules []Rule) *unix.SockFprog {
 			}
 		}
 		body := slices.Concat(code{load(numberAt)}, only(Has(0, x32), answer(Fail(unix.ENOSYS))), search(slices.Sorted(maps.Keys(byNumber)), byNumber))
-		filter = append(filter, only(Is(0, arches[column]), body...)...)
+		filter = append(filter, only(Is(0, arches()[column]), body...)...)
 	}
 	filter = append(filter, answer(Fail(unix.ENOSYS)))
 	return &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}

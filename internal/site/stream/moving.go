@@ -3,6 +3,7 @@ package stream
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,9 +15,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/fence"
 )
 
 // A program that is saved whole has its URLs in its memory, and its connections open. So its session listens at an address of its
@@ -71,11 +74,15 @@ func listenAt(address string) (*net.TCPListener, error) {
 	if at.Port, _ = strconv.Atoi(port); !at.IP.IsLoopback() {
 		return nil, fmt.Errorf("%q is no address of loopback", address)
 	}
-	tcp, err := net.ListenTCP("tcp4", at)
+	marked := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) (err error) {
+		return errors.Join(c.Control(func(fd uintptr) { err = fence.Mark(int(fd)) }), err)
+	}}
+	marked.SetMultipathTCP(false)
+	tcp, err := marked.Listen(context.Background(), "tcp4", at.String())
 	if err != nil {
 		return nil, fmt.Errorf("listen for streamed reads: %w", err)
 	}
-	return tcp, nil
+	return tcp.(*net.TCPListener), nil
 }
 
 // Address is empty unless TakeAddress has been called.

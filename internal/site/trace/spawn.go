@@ -124,6 +124,10 @@ func (p *Program) script(ours, theirs, dir int, companion Companion) (*script, e
 		s.try(unix.SYS_RT_SIGACTION, signal, zeros, 0, signalSetSize)
 	}
 	s.add(unix.SYS_RECVFROM, uintptr(theirs), address(s, new(byte)), 1, unwatched)
+	if p.Cores != nil {
+		s.add(unix.SYS_SCHED_SETAFFINITY, 0, unsafe.Sizeof(*p.Cores), address(s, p.Cores))
+		s.add(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.Flags, address(s, p.Pinned))
+	}
 	if companion != nil {
 		s.before = companion.Starting
 		s.add(unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)

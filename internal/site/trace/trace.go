@@ -36,6 +36,9 @@ type Program struct {
 	Private []int
 	// Limits are set as far as they can be, each for the resource that is its key.
 	Limits map[int]unix.Rlimit
+	// Cores, if set, are the processors that it runs on, and Pinned is the filter that keeps it there.
+	Cores  *unix.CPUSet
+	Pinned *unix.SockFprog
 }
 
 // Options say what to look for.

@@ -174,8 +174,11 @@ func (p Plan) ResidentCommand(step int, input func(int) string) ([]string, error
 	return fill(p.Words, slices.Concat(p.common(input), p.friends(step, input), p.placeholders(p.files(step, input))))
 }
 
+// Cores is how many the job has been given.
+func (p Plan) Cores() int { return int(p.b.GetNeeds().GetResources().GetCores()) }
+
 // MostThreads is far above what sound programs start, even those that go by the machine's cores.
-func (p Plan) MostThreads() int { return 4096 + 1024*int(p.b.GetNeeds().GetResources().GetCores()) }
+func (p Plan) MostThreads() int { return 4096 + 1024*p.Cores() }
 
 // FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
 func FirstCommand(b *api.Binding) ([]string, error) {

@@ -64,7 +64,7 @@ func Start(box *workdir.Box, cmd sandbox.Command, values []string, inImage func(
 	r.stdout.set(cmd.Stdout)
 	r.stderr.set(cmd.Stderr)
 	cmd, err := inImage(box, sandbox.Command{
-		Args: cmd.Args, Memory: cmd.Memory, Disk: cmd.Disk, Threads: cmd.Threads, Stdout: &r.stdout, Stderr: &r.stderr, Steering: r.steering,
+		Args: cmd.Args, Memory: cmd.Memory, Disk: cmd.Disk, Threads: cmd.Threads, Cores: cmd.Cores, Stdout: &r.stdout, Stderr: &r.stderr, Steering: r.steering,
 		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+box.Inside(r.asks.Name()), "TESS_STEP="+box.Inside(r.steps.Name()), "TESS_VALUES="+r.values),
 	})
 	if err != nil {
