@@ -1255,6 +1255,7 @@ type Settings struct {
 	MaxLogBytes       int64                  `protobuf:"varint,10,opt,name=max_log_bytes,json=maxLogBytes,proto3" json:"max_log_bytes,omitempty"`                    // per stream; 10 MB
 	Copies            uint32                 `protobuf:"varint,20,opt,name=copies,proto3" json:"copies,omitempty"`                                                   // of each object on the stores; 0 is 2
 	KeepOutputsS      float64                `protobuf:"fixed64,270,opt,name=keep_outputs_s,json=keepOutputsS,proto3" json:"keep_outputs_s,omitempty"`               // Keeping.keep_s of new tasks that state none; 0 is never
+	ArchiveAfterS     float64                `protobuf:"fixed64,1100,opt,name=archive_after_s,json=archiveAfterS,proto3" json:"archive_after_s,omitempty"`           // the records of a task's jobs move to the stores this long after its end; 0 is 4 days
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1369,6 +1370,13 @@ func (x *Settings) GetCopies() uint32 {
 func (x *Settings) GetKeepOutputsS() float64 {
 	if x != nil {
 		return x.KeepOutputsS
+	}
+	return 0
+}
+
+func (x *Settings) GetArchiveAfterS() float64 {
+	if x != nil {
+		return x.ArchiveAfterS
 	}
 	return 0
 }
@@ -3853,7 +3861,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12 \n" +
 	"\vquota_bytes\x18\x8e\x02 \x01(\x03R\n" +
-	"quotaBytes\"\xb3\x03\n" +
+	"quotaBytes\"\xdc\x03\n" +
 	"\bSettings\x12\x17\n" +
 	"\alease_s\x18\x01 \x01(\x01R\x06leaseS\x12\x16\n" +
 	"\x06policy\x18\x02 \x01(\tR\x06policy\x12\x1e\n" +
@@ -3869,7 +3877,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\rmax_log_bytes\x18\n" +
 	" \x01(\x03R\vmaxLogBytes\x12\x16\n" +
 	"\x06copies\x18\x14 \x01(\rR\x06copies\x12%\n" +
-	"\x0ekeep_outputs_s\x18\x8e\x02 \x01(\x01R\fkeepOutputsS\"\x82\x02\n" +
+	"\x0ekeep_outputs_s\x18\x8e\x02 \x01(\x01R\fkeepOutputsS\x12'\n" +
+	"\x0farchive_after_s\x18\xcc\b \x01(\x01R\rarchiveAfterS\"\x82\x02\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +

@@ -87,6 +87,7 @@ type settingsEntry struct {
 	MaxLog            units.Size     `yaml:"max_log,omitempty"`              // how much is kept of a job's stdout, and of its stderr (default 10MB)
 	Copies            uint32         `yaml:"copies,omitempty"`               // how many copies the stores keep of each output and upload, from 2 to 5 (default 3, or 2 while the stores are on fewer than three machines)
 	KeepOutputs       gridKeepTime   `yaml:"keep_outputs,omitempty"`         // how long new tasks that give no `--keep` are kept after they end (default for ever)
+	ArchiveAfter      units.Duration `yaml:"archive_after,omitempty"`        // how long after a task's end the records of its jobs move from the matchmakers to the stores (default 4d)
 }
 
 type providerEntry struct {
@@ -147,7 +148,7 @@ func (f *gridFile) layout() *api.Layout {
 	l := &api.Layout{Settings: &api.Settings{
 		LeaseS: s.Lease.Std().Seconds(), Policy: s.Policy, HalfLifeS: s.HalfLife.Std().Seconds(), MaxWaitS: s.MaxWait.Std().Seconds(),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
-		KeepOutputsS:     float64(s.KeepOutputs.Seconds),
+		KeepOutputsS: float64(s.KeepOutputs.Seconds), ArchiveAfterS: s.ArchiveAfter.Std().Seconds(),
 		OutputQuotaBytes: int64(s.OutputQuota), MaxOutputBytes: int64(s.MaxOutput), MaxLogBytes: int64(s.MaxLog), Copies: s.Copies,
 	}}
 	for _, r := range f.Regions {
@@ -189,7 +190,7 @@ func newGridFile(l *api.Layout) *gridFile {
 	f := &gridFile{Version: gridFileVersion, Settings: settingsEntry{
 		Lease: duration(s.LeaseS), Policy: s.Policy, HalfLife: duration(s.HalfLifeS), MaxWait: duration(s.MaxWaitS),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
-		KeepOutputs: gridKeepTime{keepTime(s.KeepOutputsS)},
+		KeepOutputs: gridKeepTime{keepTime(s.KeepOutputsS)}, ArchiveAfter: duration(s.ArchiveAfterS),
 		OutputQuota: units.Size(s.OutputQuotaBytes), MaxOutput: units.Size(s.MaxOutputBytes), MaxLog: units.Size(s.MaxLogBytes), Copies: s.Copies,
 	}}
 	for _, r := range l.Regions {

@@ -91,6 +91,11 @@ func (g *legacy) checkRecords(t *testing.T, now *gridtest.Grid) {
 	now.Write(g.shape.Mounts[0], "mended", nil)
 	now.Run("retry", g.failed)
 	now.Run("wait", g.failed)
+
+	awaitArchive(t, now, g.done, g.failed)
+	g.checkHashes(t, now, g.done)
+	reads(t, now, "broken", "--input-task", g.failed, "--glob", "stdout")
+	now.Run("rm", g.done+".0")
 }
 
 func TestUpgradeFromRelease04(t *testing.T) { testUpgrade(t, release04) }
@@ -208,6 +213,7 @@ func testUpgrade(t *testing.T, commit string) {
 		if err := localgrid.Install(gridtest.Build(t), program); err != nil {
 			t.Fatal(err)
 		}
+		archiveAfter(t, g.Grid, 1) // which begins when the last matchmaker has been upgraded
 		l := &ledger{t: t, g: g.Grid}
 		stop, stopReading := l.load(), readColdFiles(t, g.Grid)
 		stranger := g.As("stranger")

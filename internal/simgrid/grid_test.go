@@ -136,6 +136,7 @@ func (g *grid) build(s shape) {
 		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("origin-", i), Role: "origin"})
 	}
 	spec.Layout.Destinations[0].Durable = true
+	spec.Layout.Settings.ArchiveAfterS = []float64{0, 1, 20}[g.seed%3]
 	g.slots, g.named["desk"] = s.slots, new(machine)
 	ip := netip.MustParseAddr("127.72.0.1") // so that a dial which misses the seam stays on this machine
 	g.net = simnet.New(g.seed, g.route)

@@ -129,7 +129,7 @@ func TestAnArchiveOfUsageDropsOnlyWhatItCopied(t *testing.T) {
 	}
 	var promised []string
 	must(0, g.Log.View(func(r pebble.Reader) error {
-		return queue.EachPromised(r, func(s *api.Stored) error { promised = append(promised, s.Object); return nil })
+		return queue.EachPromised(r, func(s *api.Stored) error { promised = append(promised, s.Object); return nil }, nil)
 	}))
 	deleted := view(g, func(r pebble.Reader) (*api.TombstonesResponse, error) { return queue.Tombstones(r, 0, math.MaxInt) }).Prefixes
 	if rows, _ := g.held(); rows != 1 || !slices.Contains(promised, "usage/sound/") || !slices.Equal(deleted, []string{"usage/overtaken/", "usage/rival/"}) {

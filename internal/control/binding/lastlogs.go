@@ -21,7 +21,7 @@ func (b *Builder) LastLogs(incarnation uint64, stopped []*api.AttemptID) (asked 
 		}
 		if state, err := v.State(id.GetJob()); err != nil {
 			return nil, err
-		} else if state != queue.Cancelled {
+		} else if state != queue.Cancelled || id.GetJob() < v.Progress.GetArchived() {
 			continue
 		}
 		job, err := v.Job(id.GetJob())

@@ -13,7 +13,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 )
 
-// reuse offers a piece what was planned for it and is still to be had. What has been removed since, or was made
+// reuse offers a piece what was planned for it and is still to be had. What has been removed since, cannot be looked up now, or was made
 // with a token that has been revoked or retired, is left out, and so is run.
 func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 	info := p.Job.Task.Info
@@ -35,7 +35,9 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 			return nil, err
 		}
 		job, err := v.Job(work.GetJob())
-		if err != nil {
+		if errors.Is(err, queue.ErrArchived) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		distrusted, err := b.distrusted()

@@ -15,6 +15,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/results"
 )
 
@@ -118,7 +119,9 @@ func (f *flow) look() {
 		return
 	}
 	began := time.Now()
-	if err := f.p.Front.Log.View(f.read); err != nil {
+	if err := f.p.Front.Glance(f.read); errors.Is(err, queue.ErrArchived) && record.IsRefusal(err) && f.loads == 0 {
+		f.alone(func() error { return lasting(err.Error()) }, nil)
+	} else if err != nil {
 		f.rest(err)
 	}
 	f.nextLook = began.Add(10 * time.Since(began))

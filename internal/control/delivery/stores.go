@@ -58,7 +58,7 @@ func reaching(to *api.Destination, stores []*api.Node) []*api.Node {
 // One whose copies have been dropped is held by the stores that can read it back.
 func (svc *Service) findHolders(ctx context.Context, loads []*load) {
 	live := svc.liveStores()
-	_ = svc.Front.Log.View(func(r pebble.Reader) error { // or else the stores are asked
+	_ = svc.Front.View(ctx, func(r pebble.Reader) error { // or else the stores are asked
 		for _, l := range loads {
 			if name, err := queue.DroppedTo(r, l.stored.GetObject()); err != nil {
 				return err

@@ -9,7 +9,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/control/schedule/ahead"
 )
@@ -109,7 +108,7 @@ func (f *foresight) look() error {
 	told := make(map[event]bool, len(events))
 	for _, e := range events {
 		if told[e] = true; !f.told[e] {
-			if err := f.tell(e); err != nil && !errors.Is(err, record.ErrNotFound) { // it may have been removed meanwhile
+			if err := f.tell(e); err != nil && !queue.OutOfReach(err) {
 				return err
 			}
 		}

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -65,7 +63,7 @@ func (g *generation) again() {
 
 // check reports whether err is nil. Any error but a missing record ends the generation.
 func (g *generation) check(err error) bool {
-	if !errors.Is(err, record.ErrNotFound) {
+	if !queue.OutOfReach(err) {
 		g.broken = cmp.Or(g.broken, err)
 	}
 	return err == nil

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
@@ -205,7 +203,7 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 	if len(answers) == 0 {
 		return nil, nil
 	}
-	err = s.cfg.Log.View(func(db pebble.Reader) error {
+	err = s.cfg.Jobs.Glance(s.cfg.Log, func(db pebble.Reader) error {
 		builders := map[string]*binding.Builder{} // by site token, with which the capabilities end
 		nodes := sync.OnceValue(s.cfg.Nodes)
 		inputs, bytes := 0, 0
@@ -232,7 +230,7 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 					break
 				}
 				b, err := builder.Build(wireID(id))
-				if errors.Is(err, record.ErrNotFound) { // its task has been cancelled and removed since
+				if queue.OutOfReach(err) { // its task has been cancelled since
 					continue
 				} else if err != nil {
 					return err

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/archive"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/replica"
@@ -43,6 +44,8 @@ type Config struct {
 	Unkept func() bool
 	// LogsHours says that the log has a hours.Store.
 	LogsHours bool
+	// Jobs, if set, has the archived jobs whose work bindings offer for reuse. The loop itself never reads it.
+	Jobs *archive.Archive
 }
 
 // Service implements the Dispatch, Stocks, Warmth and Demand services.

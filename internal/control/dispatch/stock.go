@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -13,7 +12,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/platform/auth"
 )
@@ -81,7 +79,7 @@ func (s stocks) signer(ctx context.Context) string {
 
 // eachJob calls fn for those of some jobs whose tasks have not been removed.
 func (s stocks) eachJob(ids []schedule.JobID, fn func(db pebble.Reader, v *queue.View, i int) error) error {
-	return s.cfg.Log.View(func(db pebble.Reader) (err error) {
+	return s.cfg.Jobs.Glance(s.cfg.Log, func(db pebble.Reader) (err error) {
 		var v *queue.View
 		for i, id := range ids {
 			if i == 0 || id.Task != ids[i-1].Task {
@@ -90,7 +88,7 @@ func (s stocks) eachJob(ids []schedule.JobID, fn func(db pebble.Reader, v *queue
 			if err == nil {
 				err = fn(db, v, i)
 			}
-			if err != nil && !errors.Is(err, record.ErrNotFound) {
+			if err != nil && !queue.OutOfReach(err) {
 				return err
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/archive"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/receipts"
@@ -45,7 +46,8 @@ type Config struct {
 	Directory func() *api.Directory      // the logged one, which may be newer than the node's
 	Known     func(addition uint32) bool // whether every matchmaker knows an addition to the log
 	Receipts  *receipts.Checker
-	Room      func() error // if set, it may refuse new work for lack of room elsewhere
+	Room      func() error     // if set, it may refuse new work for lack of room elsewhere
+	Jobs      *archive.Archive // nil if none are ever archived
 }
 
 // A Server is shared by all the services, so that they draw on one budget.
@@ -123,11 +125,19 @@ func Read[T any](ctx context.Context, svc *Server, fn func(pebble.Reader) (T, er
 		view = told.View
 	}
 	err = view(func(r pebble.Reader) (err error) {
-		result, err = fn(r)
+		result, err = fn(svc.Jobs.Beside(ctx, r))
 		return err
 	})
 	return result, err
 }
+
+// View is the log's, with the archived jobs too. It may wait for the stores until ctx ends.
+func (svc *Server) View(ctx context.Context, fn func(pebble.Reader) error) error {
+	return svc.Log.View(func(r pebble.Reader) error { return fn(svc.Jobs.Beside(ctx, r)) })
+}
+
+// Glance is View with the short patience of archive.Archive.Glance.
+func (svc *Server) Glance(fn func(pebble.Reader) error) error { return svc.Jobs.Glance(svc.Log, fn) }
 
 // Browse is read for a listing that may be long. Those take turns, so that most cores are left for matching.
 func Browse[T any](ctx context.Context, svc *Server, fn func(pebble.Reader) (T, error)) (T, error) {

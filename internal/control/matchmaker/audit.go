@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/archive"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
@@ -29,6 +31,7 @@ type auditor struct {
 	node      *node.Node
 	log       *replica.Replica
 	stores    *storeclient.Client
+	jobs      *archive.Archive
 	directory func() *api.Directory
 	wake      chan struct{}
 
@@ -43,9 +46,10 @@ type audit struct {
 	lost        []storeclient.ID
 	single      []storeclient.ID
 	unlisted    int // those of either kind past mostShort
+	unread      int // volumes of jobs' records, whose outputs are therefore not counted
 }
 
-func (a *audit) clean() bool { return len(a.lost)+len(a.single)+a.unlisted == 0 }
+func (a *audit) clean() bool { return len(a.lost)+len(a.single)+a.unlisted+a.unread == 0 }
 
 func newAuditor(n *node.Node, log *replica.Replica, stores *storeclient.Client, directory func() *api.Directory) *auditor {
 	return &auditor{node: n, log: log, stores: stores, directory: directory, wake: make(chan struct{}, 1), changed: make(chan struct{})}
@@ -106,7 +110,7 @@ func (a *auditor) lead(ctx context.Context) {
 			next, whole, err := a.round(ctx, p, last, due)
 			if err == nil {
 				// A commit that was on its way to the log may name stores that have just been emptied.
-				if whole && (!due || next.unlisted > 0) {
+				if whole && (!due || next.unlisted+next.unread > 0) {
 					repeat = time.Now().Add(2 * d.Lease())
 				} else if whole {
 					repeat = time.Time{}
@@ -133,7 +137,7 @@ func (a *auditor) round(ctx context.Context, p storePoll, last *audit, forceWhol
 	case forceWhole:
 		whole = true
 	case last != nil && maps.Equal(last.generations, next.generations):
-		next.unlisted = last.unlisted
+		next.unlisted, next.unread = last.unlisted, last.unread
 		for ids := range slices.Chunk(slices.Concat(last.lost, last.single), storeclient.HoldsBatch) {
 			err = errors.Join(err, a.count(ctx, p, ids, next))
 		}
@@ -166,7 +170,7 @@ func (a *auditor) abandon(ctx context.Context, p storePoll) error {
 			return err
 		}
 		var orphans []storeclient.ID
-		err := a.log.View(func(r pebble.Reader) error {
+		err := a.jobs.Glance(a.log, func(r pebble.Reader) error {
 			for _, id := range standing.Missed {
 				if referred, err := queue.Refers(r, id.Key); err != nil {
 					return err
@@ -188,8 +192,17 @@ func (a *auditor) abandon(ctx context.Context, p storePoll) error {
 
 func (a *auditor) countAll(ctx context.Context, p storePoll, into *audit) error {
 	var batch []storeclient.ID
+	reading, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	// A volume that is gone is counted as any object is. After one that is out of reach, waiting for each of the others could take days.
+	unread := func(err error) {
+		if !record.IsRefusal(err) {
+			into.unread++
+			giveUp()
+		}
+	}
 	err := a.log.View(func(r pebble.Reader) error {
-		return queue.EachPromised(r, func(s *api.Stored) error {
+		return queue.EachPromised(a.jobs.Beside(reading, r), func(s *api.Stored) error {
 			if len(s.GetManifestHash()) == 0 && p.firstRelease() { // which finds nothing by name alone
 				return nil
 			}
@@ -199,7 +212,7 @@ func (a *auditor) countAll(ctx context.Context, p storePoll, into *audit) error 
 			}
 			defer func() { batch = batch[:0] }()
 			return a.count(ctx, p, batch, into)
-		})
+		}, unread)
 	})
 	if err != nil {
 		return err

@@ -231,6 +231,9 @@ func (a *audit) problems() (problems []problem) {
 	if a.unlisted > 0 {
 		add(checkSingleCopy, "%d more committed outputs have one copy or none", a.unlisted)
 	}
+	if a.unread > 0 {
+		add(checkSingleCopy, "the stores did not give the records of some old tasks' jobs, so the copies of their outputs have not been counted")
+	}
 	return problems
 }
 

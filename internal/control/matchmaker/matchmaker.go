@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
+	"example.org/tess/internal/control/archive"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/dispatch"
@@ -106,20 +107,22 @@ func Run(ctx context.Context, n *node.Node) error {
 	auditor := newAuditor(n, log, stores, func() *api.Directory { return m.registry.State().GetDirectory() })
 	kept := &copies{auditor: auditor, directory: auditor.directory, stalled: tail.Unkept, registry: m.registry.State}
 	receipts := kept.receipts(members.Nodes)
+	jobs := archive.New(ctx, n, log, toStores, receipts)
+	auditor.jobs = jobs
 	members.MayRemoveStore = kept.mayRemove
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept,
 		Logged:    func() *api.Directory { return m.registry.State().GetDirectory() },
-		LogsHours: true, Secret: func() []byte { return m.registry.State().GetCaKey() }})
+		LogsHours: true, Jobs: jobs, Secret: func() []byte { return m.registry.State().GetCaKey() }})
 	dispatcher.Mount(handle)
 	members.OldKeyUsers, members.Drained, members.Logger = dispatcher.OldKeyUsers, dispatcher.Drained, n.Log
 	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })
 	large := func() bool { return dispatcher.Attempts() >= manyAttempts }
 	go garbage.Unhurry(ctx, large)
 	go useHugePages(ctx, large)
-	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
+	visits := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
 	users := userapi.New(userapi.Config{
-		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive, Receipts: receipts, Room: tail.Room,
+		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: visits, Jobs: jobs, Receipts: receipts, Room: tail.Room,
 		Known:     known,
 		Withdraw:  members.Withdraw,
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
@@ -162,7 +165,8 @@ func Run(ctx context.Context, n *node.Node) error {
 					users.Lead,
 					stranded.Lead,
 					auditor.lead,
-					archive.Lead,
+					visits.Lead,
+					jobs.Lead,
 					func(ctx context.Context) { rewindTime(ctx, log) },
 					disk.lead,
 					stores.lead,

@@ -182,6 +182,9 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 				return 0, record.Refuse(record.ErrTooEarly, "job %d.%d has not ended: wait for it, or cancel it first", c.GetTask(), job)
 			}
 		}
+		if err := s.checkRecalled(id, c.GetJobs()); err != nil {
+			return 0, err
+		}
 	}
 	if len(c.GetJobs()) == 0 {
 		jobs := p.GetCommitted() + p.GetFailed() + p.GetCancelled()
@@ -265,7 +268,7 @@ func (s *step) removeJob(id uint64, job uint32) bool {
 	}
 	books{s}.free(id, size)
 	h.Removed = true
-	s.Put(jobsKey(id).U32(job), h)
+	s.amend(id, job, h)
 	s.tombstone(jobObjects(id, job))
 	return true
 }

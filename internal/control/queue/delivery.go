@@ -101,23 +101,23 @@ func (c Chain) Undelivered(d *Delivery, from uint32, fn func(v *View, job uint32
 func Whereabouts(r pebble.Reader, object string) (*api.WhereaboutsResponse, error) {
 	var task uint64
 	var number uint32
-	nowhere, h := &api.WhereaboutsResponse{}, &History{}
+	nowhere, info := &api.WhereaboutsResponse{}, &Info{}
 	if n, _ := fmt.Sscanf(object, "task/%d/%d/", &task, &number); n < 2 {
 		return nowhere, nil
 	}
-	_, err := record.Get(r, jobsKey(task).U32(number), h)
+	// It does not go by History.Dropped, which a backup may be too old to have.
+	_, err := record.Get(r, infoKey(task), info)
+	d := info.GetDelivery()
+	if err != nil || !d.GetDropCopies() {
+		return nowhere, err
+	}
+	h, err := (&volumes{r: r, task: task}).history(number)
 	stored := h.output()
 	if err != nil || stored.GetObject() != object {
 		return nowhere, err
 	}
-	// It does not go by h.Dropped, which a backup may be too old to have.
-	v, err := Read(r, task)
-	if err != nil || !v.Info.GetDelivery().GetDropCopies() {
-		return nowhere, err
-	}
-	d := v.Info.GetDelivery()
 	return &api.WhereaboutsResponse{
-		Task: cmp.Or(v.Info.GetRetryOf(), task), Destination: d.GetDestination(), Folder: d.GetFolder(),
+		Task: cmp.Or(info.GetRetryOf(), task), Destination: d.GetDestination(), Folder: d.GetFolder(),
 		Consignment: &api.Consignment{Stored: stored, Subfolder: results.JobFolder(number)},
 	}, nil
 }
@@ -350,7 +350,7 @@ func (s delivering) dropCopies(task uint64, jobs []uint32, region string) {
 		s.Get(jobsKey(task).U32(job), h)
 		if stored := h.output(); stored != nil && !h.GetDropped() {
 			h.Dropped, stored.Regions, freed = true, strings.Fields(region), freed+charged(stored)
-			s.Put(jobsKey(task).U32(job), h)
+			s.amend(task, job, h)
 			s.tombstone(stored.GetObject())
 		}
 	}

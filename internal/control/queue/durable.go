@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -11,8 +12,9 @@ import (
 )
 
 // EachPromised calls fn with every object that the stores must have: the uploads in use, of which only
-// the name is known, the archives of visits and usage, and the committed outputs that have not been removed or left to a destination.
-func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
+// the name is known, the archives of visits, usage and jobs, and the committed outputs that have not been removed or left to a destination.
+// The outputs in a volume that cannot be read are left out, and unread is told why.
+func EachPromised(r pebble.Reader, fn func(*api.Stored) error, unread func(error)) error {
 	claimed, err := claimedUploads(r)
 	if err != nil {
 		return err
@@ -37,13 +39,16 @@ func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 		return err
 	}
 	return List(r, "", 0, func(task uint64, _ *Progress) (bool, error) {
-		return true, record.Each(r, jobsKey(task), jobsKey(task).End(), func(_ record.Key, h *History) (bool, error) {
-			for _, run := range h.GetRuns() {
-				if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && a.GetStored() != nil && !h.GetRemoved() && !h.GetDropped() {
-					return true, fn(a.GetStored())
-				}
+		return true, (&volumes{r: r, task: task}).histories(func(_ uint32, h *History) error {
+			if stored := h.output(); stored != nil && !h.GetDropped() {
+				return fn(stored)
 			}
-			return true, nil
+			return nil
+		}, func(volume *Volume, err error) error {
+			if err != nil {
+				unread(err)
+			}
+			return fn(volume.GetStored())
 		})
 	})
 }
@@ -73,7 +78,9 @@ func claimedUploads(r pebble.Reader) (map[uint64]bool, error) {
 // Refers reports whether anything in the log names an object, or a live attempt may yet. A restore leaves
 // objects that nothing does, and so nothing can remove. A piece's part does not count, since it can be made again.
 func Refers(r pebble.Reader, object string) (bool, error) {
-	if h, run, err := Maker(r, object); h != nil {
+	if h, run, err := Maker(r, object); errors.Is(err, ErrArchived) {
+		return true, nil
+	} else if h != nil {
 		return !h.GetRemoved() && run != nil && (run.Live() || run.GetAttempt().GetStored().GetObject() == object), err
 	}
 	if id := uploadID(object); id != 0 {
@@ -89,8 +96,7 @@ func Maker(r pebble.Reader, object string) (h *History, maker *Run, err error) {
 	if n, _ := fmt.Sscanf(object, "task/%d/%d/", &task, &job); n < 2 {
 		return nil, nil, nil
 	}
-	h = &History{}
-	_, err = record.Get(r, jobsKey(task).U32(job), h)
+	h, err = (&volumes{r: r, task: task}).history(job)
 	for _, run := range h.GetRuns() {
 		if id := run.GetAttempt().GetId(); (api.AttemptObject(id) == object || api.LastLogsObject(id) == object) && maker.GetAttempt().GetStored() == nil {
 			maker = run

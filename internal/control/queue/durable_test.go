@@ -42,7 +42,7 @@ func TestARestorePromisesNoUploadThatNothingUses(t *testing.T) {
 	m.check(EachPromised(m.db, func(s *api.Stored) error {
 		promised = append(promised, s.GetObject())
 		return nil
-	}))
+	}, nil))
 	if !slices.Equal(promised, []string{api.UploadObject(sent), api.UploadObject(kept)}) {
 		t.Errorf("the stores must have %v", promised)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -104,6 +105,25 @@ func (w *world) commands(t *rapid.T) map[protoreflect.Name]func() proto.Message 
 			archive := &UsageArchive{By: uint32(ByUser), Stored: &api.Stored{Object: fmt.Sprintf("usage/%d/", len(w.logged))}}
 			return &ArchiveUsage{Number: due.GetNumber(), Last: due.GetLast(), Rows: due.GetRows(), Archive: archive}
 		},
+		"archive_jobs": func() proto.Message {
+			c := &ArchiveJobs{}
+			var err error
+			c.ArchivedBelow, err = Unarchived(w.leader.db, 0, math.MaxInt64, func(task uint64) bool {
+				c.Task = task
+				return coin()
+			})
+			if w.leader.check(err); c.GetTask() == 0 {
+				return c
+			}
+			return w.leader.prepare(c.GetTask(), 1+int(few())*200).GetArchiveJobs()
+		},
+		"recall": func() proto.Message {
+			at, all := w.pickJob(t), &Recall{}
+			for _, c := range w.leader.recalls(at.task, at.job) {
+				proto.Merge(all, c.GetRecall())
+			}
+			return all
+		},
 		"trim_tombstones": func() proto.Message { return &TrimTombstones{Numbers: []uint64{uint64(few())}} },
 		"refusal":         func() proto.Message { return &Refusal{User: "ada", Request: fmt.Append(nil, few()), Message: "no"} },
 		"drop_copies": func() proto.Message {
@@ -178,7 +198,7 @@ func (w *world) finish(t *rapid.T) {
 func (w *world) checkKept(t *rapid.T) {
 	tombstones := w.leader.tombstones()
 	for task := range w.spans {
-		v, err := Read(w.leader.db, task)
+		v, err := Read(w.leader.reader(), task)
 		if err != nil {
 			continue
 		}

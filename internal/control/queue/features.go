@@ -26,7 +26,7 @@ func (q *Queue) Needed() uint32 {
 
 // past08 reports whether release 0.8 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past08() bool {
-	return c.GetVersion() == formatPast08 || c.GetControl().GetSalvages() || c.GetSalvaged() != nil ||
+	return c.GetVersion() == formatPast08 || c.GetControl().GetSalvages() || c.GetSalvaged() != nil || c.GetArchiveJobs() != nil || c.GetRecall() != nil ||
 		c.GetSubmit().GetInfo().GetSpec().ListsFriends() || c.GetSubmit().GetInfo().GetSpec().GetFinalExit() != 0 ||
 		c.GetSubmit().GetInfo().GetSpec().GetNoJobNumber() || slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetStay().GetLogs() != nil || op.GetBind().GetSeals() }) ||
 		c.GetSubmit().GetInfo().GetSpec().GetProgram().GetSeedsPerFile() > 0 || c.GetSubmit().GetSeal().GetSeedsKey() != 0 || c.GetStart().GetSeal().GetSeedsKey() != 0 || c.GetRestored().GetSkipsSeeds()

@@ -19,6 +19,9 @@ func jobsKey(task uint64) record.Key      { return append(changingKeys(task), 'j
 func progressKey(task uint64) record.Key  { return append(changingKeys(task), 'p') } // Progress
 func statesKey(task uint64) record.Key    { return append(changingKeys(task), 's') } // + page: a state per job
 
+func volumeKeys(task uint64) record.Key  { return append(changingKeys(task), 'v') } // + last job: Volume
+func revisionKey(task uint64) record.Key { return append(changingKeys(task), 'r') } // Revision
+
 // listKeys is followed by the complement of a task's id, so that the newest comes first. The user "" has every task.
 func listKeys(user string) record.Key { return record.Key("qu").Text(user) }
 

@@ -25,10 +25,18 @@ func (v *View) Inherited() (*api.Lineage, error) {
 	return lineage, nil
 }
 
-// Histories calls fn with the record of each job that has one.
+// Histories calls fn with the record of each job that has one, in order.
 func (v *View) Histories(fn func(job uint32, h *History) error) error {
+	return v.volumes.histories(fn, func(_ *Volume, unread error) error { return unread })
+}
+
+// Removed calls fn with each job whose outputs have been removed, in order. It reads no volume.
+func (v *View) Removed(fn func(job uint32) error) error {
 	return record.Each(v.r, jobsKey(v.ID), jobsKey(v.ID).End(), func(key record.Key, h *History) (bool, error) {
-		return true, fn(key.LastU32(), h)
+		if !h.GetRemoved() {
+			return true, nil
+		}
+		return true, fn(key.LastU32())
 	})
 }
 
@@ -49,8 +57,12 @@ func CheckKept(r pebble.Reader, f *api.File) error {
 	if n, _ := fmt.Sscanf(f.GetObject(), "task/%d/%d/", &task, &job); n < 2 {
 		return nil
 	}
-	h := &History{}
-	if found, err := record.Get(r, jobsKey(task).U32(job), h); found && !h.GetRemoved() || err != nil {
+	h, p := &History{}, &Progress{}
+	found, err := record.Get(r, jobsKey(task).U32(job), h)
+	if !found && err == nil {
+		_, err = record.Get(r, progressKey(task), p)
+	}
+	if found && !h.GetRemoved() || job < p.GetArchived() || err != nil {
 		return err
 	}
 	return record.Refuse(record.ErrTooEarly, "%s is an output of job %d.%d, which has been removed", f.GetPath(), task, job)

@@ -29,6 +29,8 @@ type member struct {
 	q     *Queue
 	batch *pebble.Batch
 	now   time.Time
+
+	stores map[string]*JobRecords // its volumes, by object
 }
 
 type quiet struct{ pebble.Logger }
@@ -41,7 +43,7 @@ func newMember(t tester) *member {
 
 func openMember(t tester, dir string, opts *pebble.Options) *member {
 	db, err := pebble.Open(dir, opts)
-	m := &member{t: t, db: db, now: time.Date(2027, 1, 5, 20, 0, 0, 0, time.UTC)}
+	m := &member{t: t, db: db, stores: map[string]*JobRecords{}, now: time.Date(2027, 1, 5, 20, 0, 0, 0, time.UTC)}
 	m.check(err)
 	t.Cleanup(func() { m.commit(); m.check(db.Close()) })
 	m.restart()

@@ -139,6 +139,10 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.archiveVisits(kind.ArchiveVisits)
 	case *Command_ArchiveUsage:
 		s.archiveUsage(kind.ArchiveUsage)
+	case *Command_ArchiveJobs:
+		result.Err = s.archiveJobs(kind.ArchiveJobs)
+	case *Command_Recall:
+		s.recall(kind.Recall)
 	case *Command_TrimTombstones:
 		s.trimTombstones(kind.TrimTombstones)
 	case *Command_AddStock:

@@ -80,7 +80,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -117,6 +117,8 @@ type Command struct {
 	//	*Command_GroupQuotas
 	//	*Command_Bill
 	//	*Command_Salvaged
+	//	*Command_ArchiveJobs
+	//	*Command_Recall
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -419,6 +421,24 @@ func (x *Command) GetSalvaged() *Salvaged {
 	return nil
 }
 
+func (x *Command) GetArchiveJobs() *ArchiveJobs {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ArchiveJobs); ok {
+			return x.ArchiveJobs
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -544,6 +564,14 @@ type Command_Salvaged struct {
 	Salvaged *Salvaged `protobuf:"bytes,931,opt,name=salvaged,proto3,oneof"`
 }
 
+type Command_ArchiveJobs struct {
+	ArchiveJobs *ArchiveJobs `protobuf:"bytes,1100,opt,name=archive_jobs,json=archiveJobs,proto3,oneof"`
+}
+
+type Command_Recall struct {
+	Recall *Recall `protobuf:"bytes,1101,opt,name=recall,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -604,7 +632,359 @@ func (*Command_Bill) isCommand_Kind() {}
 
 func (*Command_Salvaged) isCommand_Kind() {}
 
+func (*Command_ArchiveJobs) isCommand_Kind() {}
+
+func (*Command_Recall) isCommand_Kind() {}
+
 func (*Command_Abandon) isCommand_Kind() {}
+
+// ArchiveJobs puts a volume in the place of some jobs' records, or else only moves Counters.archived_below.
+type ArchiveJobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // of the task when its records were read
+	Volume        *Volume                `protobuf:"bytes,3,opt,name=volume,proto3" json:"volume,omitempty"`
+	Staying       []uint32               `protobuf:"varint,4,rep,packed,name=staying,proto3" json:"staying,omitempty"` // jobs whose histories stay in the state too
+	ArchivedBelow uint64                 `protobuf:"varint,5,opt,name=archived_below,json=archivedBelow,proto3" json:"archived_below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveJobs) Reset() {
+	*x = ArchiveJobs{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveJobs) ProtoMessage() {}
+
+func (x *ArchiveJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveJobs.ProtoReflect.Descriptor instead.
+func (*ArchiveJobs) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveJobs) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *ArchiveJobs) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ArchiveJobs) GetVolume() *Volume {
+	if x != nil {
+		return x.Volume
+	}
+	return nil
+}
+
+func (x *ArchiveJobs) GetStaying() []uint32 {
+	if x != nil {
+		return x.Staying
+	}
+	return nil
+}
+
+func (x *ArchiveJobs) GetArchivedBelow() uint64 {
+	if x != nil {
+		return x.ArchivedBelow
+	}
+	return 0
+}
+
+// Volume says where the records of an ended task's jobs from first up to end have gone.
+type Volume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End           uint32                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Stored        *api.Stored            `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"` // unset if they had none
+	Key           []byte                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`       // with which the object is sealed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Volume) Reset() {
+	*x = Volume{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Volume) ProtoMessage() {}
+
+func (x *Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Volume.ProtoReflect.Descriptor instead.
+func (*Volume) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Volume) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Volume) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Volume) GetStored() *api.Stored {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Volume) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// JobRecords is what a volume holds.
+type JobRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Histories     []*JobRecord           `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"` // in job order
+	Plans         []*Page                `protobuf:"bytes,2,rep,name=plans,proto3" json:"plans,omitempty"`         // the first and the last may have other jobs too
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRecords) Reset() {
+	*x = JobRecords{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRecords) ProtoMessage() {}
+
+func (x *JobRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRecords.ProtoReflect.Descriptor instead.
+func (*JobRecords) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JobRecords) GetHistories() []*JobRecord {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+func (x *JobRecords) GetPlans() []*Page {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
+type JobRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint32                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	History       []byte                 `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	Task          uint64                 `protobuf:"varint,3,opt,name=task,proto3" json:"task,omitempty"` // only in a Recall
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRecord) Reset() {
+	*x = JobRecord{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRecord) ProtoMessage() {}
+
+func (x *JobRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
+func (*JobRecord) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *JobRecord) GetJob() uint32 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *JobRecord) GetHistory() []byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *JobRecord) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+// Recall brings histories back from their volumes, for a command that is to change them.
+type Recall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Histories     []*JobRecord           `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Recall) GetHistories() []*JobRecord {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+type Revision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revision) Reset() {
+	*x = Revision{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revision) ProtoMessage() {}
+
+func (x *Revision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revision.ProtoReflect.Descriptor instead.
+func (*Revision) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Revision) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
 
 // DropCopies lets one store delete its surplus copies of some objects, once. Unlike a tombstone it is not kept for stores to read,
 // since by the time that an old disk came back, the other copies might be gone.
@@ -618,7 +998,7 @@ type DropCopies struct {
 
 func (x *DropCopies) Reset() {
 	*x = DropCopies{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +1010,7 @@ func (x *DropCopies) String() string {
 func (*DropCopies) ProtoMessage() {}
 
 func (x *DropCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +1023,7 @@ func (x *DropCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
 func (*DropCopies) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DropCopies) GetStore() string {
@@ -682,7 +1062,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +1074,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +1087,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Delivery) GetDestination() string {
@@ -812,7 +1192,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1204,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1217,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Export) GetDelivery() *Delivery {
@@ -864,7 +1244,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1256,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1269,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delivered) GetAdvances() []*Advance {
@@ -920,7 +1300,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1312,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1325,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Advance) GetTask() uint64 {
@@ -1050,7 +1430,7 @@ type Prolong struct {
 
 func (x *Prolong) Reset() {
 	*x = Prolong{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1442,7 @@ func (x *Prolong) String() string {
 func (*Prolong) ProtoMessage() {}
 
 func (x *Prolong) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1455,7 @@ func (x *Prolong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
 func (*Prolong) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Prolong) GetTask() uint64 {
@@ -1103,7 +1483,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1495,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1508,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Expire) GetTask() uint64 {
@@ -1155,7 +1535,7 @@ type GroupQuotas struct {
 
 func (x *GroupQuotas) Reset() {
 	*x = GroupQuotas{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1547,7 @@ func (x *GroupQuotas) String() string {
 func (*GroupQuotas) ProtoMessage() {}
 
 func (x *GroupQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1560,7 @@ func (x *GroupQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupQuotas.ProtoReflect.Descriptor instead.
 func (*GroupQuotas) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupQuotas) GetBytes() map[string]int64 {
@@ -1202,7 +1582,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1594,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1607,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Batch) GetOps() []*Op {
@@ -1271,7 +1651,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1663,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1676,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Op) GetBind() *Run {
@@ -1387,7 +1767,7 @@ type AddStock struct {
 
 func (x *AddStock) Reset() {
 	*x = AddStock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1779,7 @@ func (x *AddStock) String() string {
 func (*AddStock) ProtoMessage() {}
 
 func (x *AddStock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1792,7 @@ func (x *AddStock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStock.ProtoReflect.Descriptor instead.
 func (*AddStock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddStock) GetRegion() string {
@@ -1440,7 +1820,7 @@ type StockPage struct {
 
 func (x *StockPage) Reset() {
 	*x = StockPage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1832,7 @@ func (x *StockPage) String() string {
 func (*StockPage) ProtoMessage() {}
 
 func (x *StockPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1845,7 @@ func (x *StockPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockPage.ProtoReflect.Descriptor instead.
 func (*StockPage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StockPage) GetRegions() []string {
@@ -1496,7 +1876,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1888,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1901,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Adopt) GetRun() *Run {
@@ -1571,7 +1951,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1963,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1976,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Trim) GetId() *api.AttemptID {
@@ -1632,7 +2012,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +2024,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +2037,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fail) GetTask() uint64 {
@@ -1697,7 +2077,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +2089,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +2102,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stay) GetId() *api.AttemptID {
@@ -1785,7 +2165,7 @@ type Lent struct {
 
 func (x *Lent) Reset() {
 	*x = Lent{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2177,7 @@ func (x *Lent) String() string {
 func (*Lent) ProtoMessage() {}
 
 func (x *Lent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2190,7 @@ func (x *Lent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lent.ProtoReflect.Descriptor instead.
 func (*Lent) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Lent) GetSite() string {
@@ -1845,7 +2225,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2237,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2250,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Run) GetAttempt() *api.Attempt {
@@ -1953,7 +2333,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2345,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2358,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Submit) GetInfo() *Info {
@@ -2059,7 +2439,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2451,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2464,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Start) GetTask() uint64 {
@@ -2181,7 +2561,7 @@ type Register struct {
 
 func (x *Register) Reset() {
 	*x = Register{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2573,7 @@ func (x *Register) String() string {
 func (*Register) ProtoMessage() {}
 
 func (x *Register) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2586,7 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Register) GetFiles() []*api.File {
@@ -2226,7 +2606,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2618,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2631,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Page) GetLast() uint32 {
@@ -2282,7 +2662,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2674,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2687,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Seal) GetAbsent() []byte {
@@ -2379,7 +2759,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2771,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2784,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Plan) GetJob() uint32 {
@@ -2589,7 +2969,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2981,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2994,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Info) GetUser() string {
@@ -2958,7 +3338,7 @@ type Common struct {
 
 func (x *Common) Reset() {
 	*x = Common{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3350,7 @@ func (x *Common) String() string {
 func (*Common) ProtoMessage() {}
 
 func (x *Common) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3363,7 @@ func (x *Common) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Common.ProtoReflect.Descriptor instead.
 func (*Common) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Common) GetName() string {
@@ -3047,13 +3427,14 @@ type Progress struct {
 	Deliveries      uint32                 `protobuf:"varint,270,opt,name=deliveries,proto3" json:"deliveries,omitempty"`                   // how many the task, or the one that it retries, has had
 	KeepMs          int64                  `protobuf:"varint,271,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`             // 0 is for ever
 	ExpiresAge      int64                  `protobuf:"varint,272,opt,name=expires_age,json=expiresAge,proto3" json:"expires_age,omitempty"` // 0 while that time has not begun to run
+	Archived        uint32                 `protobuf:"varint,1100,opt,name=archived,proto3" json:"archived,omitempty"`                      // the jobs below this are in volumes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3446,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3459,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -3340,6 +3721,13 @@ func (x *Progress) GetExpiresAge() int64 {
 	return 0
 }
 
+func (x *Progress) GetArchived() uint32 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
 // Cause is why a job failed.
 type Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3351,7 +3739,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3751,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3764,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -3425,7 +3813,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3825,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3838,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -3620,7 +4008,7 @@ type PieceState struct {
 
 func (x *PieceState) Reset() {
 	*x = PieceState{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +4020,7 @@ func (x *PieceState) String() string {
 func (*PieceState) ProtoMessage() {}
 
 func (x *PieceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +4033,7 @@ func (x *PieceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
 func (*PieceState) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PieceState) GetFirst() uint32 {
@@ -3696,7 +4084,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +4096,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +4109,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -3822,7 +4210,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +4222,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +4235,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Salvage) GetTask() uint64 {
@@ -3894,7 +4282,7 @@ type Salvaged struct {
 
 func (x *Salvaged) Reset() {
 	*x = Salvaged{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4294,7 @@ func (x *Salvaged) String() string {
 func (*Salvaged) ProtoMessage() {}
 
 func (x *Salvaged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4307,7 @@ func (x *Salvaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvaged.ProtoReflect.Descriptor instead.
 func (*Salvaged) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Salvaged) GetJobs() []*Salvage {
@@ -3941,7 +4329,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4341,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4354,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reserve) GetUser() string {
@@ -4014,7 +4402,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4414,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4427,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Reservation) GetUser() string {
@@ -4111,7 +4499,7 @@ type Bill struct {
 
 func (x *Bill) Reset() {
 	*x = Bill{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4511,7 @@ func (x *Bill) String() string {
 func (*Bill) ProtoMessage() {}
 
 func (x *Bill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4524,7 @@ func (x *Bill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bill.ProtoReflect.Descriptor instead.
 func (*Bill) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Bill) GetUser() string {
@@ -4179,7 +4567,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4579,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4592,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -4239,7 +4627,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4639,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4652,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddPack) GetUser() string {
@@ -4304,7 +4692,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4704,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4717,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -4391,7 +4779,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4403,7 +4791,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4416,7 +4804,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -4445,7 +4833,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4457,7 +4845,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4470,7 +4858,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Keep) GetUser() string {
@@ -4507,7 +4895,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4907,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4920,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -4576,7 +4964,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4976,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4989,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -4646,7 +5034,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +5046,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +5059,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -4719,7 +5107,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4731,7 +5119,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4744,7 +5132,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -4773,7 +5161,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +5173,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +5186,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -4885,7 +5273,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +5285,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +5298,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -4953,7 +5341,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5353,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5366,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -5022,7 +5410,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5034,7 +5422,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5047,7 +5435,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -5090,7 +5478,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5490,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5503,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -5156,7 +5544,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5556,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5569,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -5206,16 +5594,17 @@ type Counters struct {
 	VisitsClosedAge int64        `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
 	UsageArchives   uint64       `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
 	DroppedCopies   uint64       `protobuf:"varint,140,opt,name=dropped_copies,json=droppedCopies,proto3" json:"dropped_copies,omitempty"`
-	Seeds           *api.Seeds   `protobuf:"bytes,300,opt,name=seeds,proto3" json:"seeds,omitempty"`                             // the next that a task would get
-	RangeSeeds      *api.Seeds   `protobuf:"bytes,570,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"` // likewise, for one of release 0.8 that goes by entries
-	FirstSeeds      *SeedAccount `protobuf:"bytes,930,opt,name=first_seeds,json=firstSeeds,proto3" json:"first_seeds,omitempty"` // of a user who has taken none of their own
+	Seeds           *api.Seeds   `protobuf:"bytes,300,opt,name=seeds,proto3" json:"seeds,omitempty"`                                        // the next that a task would get
+	RangeSeeds      *api.Seeds   `protobuf:"bytes,570,opt,name=range_seeds,json=rangeSeeds,proto3" json:"range_seeds,omitempty"`            // likewise, for one of release 0.8 that goes by entries
+	FirstSeeds      *SeedAccount `protobuf:"bytes,930,opt,name=first_seeds,json=firstSeeds,proto3" json:"first_seeds,omitempty"`            // of a user who has taken none of their own
+	ArchivedBelow   uint64       `protobuf:"varint,1100,opt,name=archived_below,json=archivedBelow,proto3" json:"archived_below,omitempty"` // no task below this has records left to archive
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5227,7 +5616,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5240,7 +5629,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -5341,6 +5730,13 @@ func (x *Counters) GetFirstSeeds() *SeedAccount {
 	return nil
 }
 
+func (x *Counters) GetArchivedBelow() uint64 {
+	if x != nil {
+		return x.ArchivedBelow
+	}
+	return 0
+}
+
 // SeedAccount is how far a user has got with their own seeds.
 type SeedAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5352,7 +5748,7 @@ type SeedAccount struct {
 
 func (x *SeedAccount) Reset() {
 	*x = SeedAccount{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5364,7 +5760,7 @@ func (x *SeedAccount) String() string {
 func (*SeedAccount) ProtoMessage() {}
 
 func (x *SeedAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[53]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5773,7 @@ func (x *SeedAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedAccount.ProtoReflect.Descriptor instead.
 func (*SeedAccount) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{53}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SeedAccount) GetNext() uint64 {
@@ -5407,7 +5803,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +5815,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[54]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5432,7 +5828,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{54}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -5483,7 +5879,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[55]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5495,7 +5891,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[55]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5508,7 +5904,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{55}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Refusal) GetUser() string {
@@ -5557,7 +5953,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[56]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5569,7 +5965,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[56]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5582,7 +5978,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{56}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Account) GetName() string {
@@ -5652,7 +6048,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a&internal/control/catalog/catalog.proto\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\x86\r\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a&internal/control/catalog/catalog.proto\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xfa\r\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -5685,9 +6081,34 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06expire\x18\x91\x02 \x01(\v2\x15.tess.queue.v1.ExpireH\x00R\x06expire\x12@\n" +
 	"\fgroup_quotas\x18\x92\x02 \x01(\v2\x1a.tess.queue.v1.GroupQuotasH\x00R\vgroupQuotas\x12*\n" +
 	"\x04bill\x18\xfc\x02 \x01(\v2\x13.tess.queue.v1.BillH\x00R\x04bill\x126\n" +
-	"\bsalvaged\x18\xa3\a \x01(\v2\x17.tess.queue.v1.SalvagedH\x00R\bsalvaged\x12/\n" +
+	"\bsalvaged\x18\xa3\a \x01(\v2\x17.tess.queue.v1.SalvagedH\x00R\bsalvaged\x12@\n" +
+	"\farchive_jobs\x18\xcc\b \x01(\v2\x1a.tess.queue.v1.ArchiveJobsH\x00R\varchiveJobs\x120\n" +
+	"\x06recall\x18\xcd\b \x01(\v2\x15.tess.queue.v1.RecallH\x00R\x06recall\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
-	"\x04kind\"<\n" +
+	"\x04kind\"\xad\x01\n" +
+	"\vArchiveJobs\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
+	"\x06volume\x18\x03 \x01(\v2\x15.tess.queue.v1.VolumeR\x06volume\x12\x18\n" +
+	"\astaying\x18\x04 \x03(\rR\astaying\x12%\n" +
+	"\x0earchived_below\x18\x05 \x01(\x04R\rarchivedBelow\"k\n" +
+	"\x06Volume\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\x12'\n" +
+	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"o\n" +
+	"\n" +
+	"JobRecords\x126\n" +
+	"\thistories\x18\x01 \x03(\v2\x18.tess.queue.v1.JobRecordR\thistories\x12)\n" +
+	"\x05plans\x18\x02 \x03(\v2\x13.tess.queue.v1.PageR\x05plans\"K\n" +
+	"\tJobRecord\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\rR\x03job\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\fR\ahistory\x12\x12\n" +
+	"\x04task\x18\x03 \x01(\x04R\x04task\"@\n" +
+	"\x06Recall\x126\n" +
+	"\thistories\x18\x01 \x03(\v2\x18.tess.queue.v1.JobRecordR\thistories\"\"\n" +
+	"\bRevision\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"<\n" +
 	"\n" +
 	"DropCopies\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
@@ -5924,7 +6345,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06Common\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
-	"\x05sizes\x18\x03 \x03(\x03R\x05sizes\"\xbe\b\n" +
+	"\x05sizes\x18\x03 \x03(\x03R\x05sizes\"\xdb\b\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -5967,7 +6388,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"deliveries\x12\x18\n" +
 	"\akeep_ms\x18\x8f\x02 \x01(\x03R\x06keepMs\x12 \n" +
 	"\vexpires_age\x18\x90\x02 \x01(\x03R\n" +
-	"expiresAge\"P\n" +
+	"expiresAge\x12\x1b\n" +
+	"\barchived\x18\xcc\b \x01(\rR\barchived\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xbb\x05\n" +
@@ -6137,7 +6559,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tfirst_day\x18\x03 \x01(\rR\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\">\n" +
 	"\bAccounts\x122\n" +
-	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xf6\x03\n" +
+	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\x9e\x04\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -6156,7 +6578,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\vrange_seeds\x18\xba\x04 \x01(\v2\x0e.tess.v1.SeedsR\n" +
 	"rangeSeeds\x12<\n" +
 	"\vfirst_seeds\x18\xa2\a \x01(\v2\x1a.tess.queue.v1.SeedAccountR\n" +
-	"firstSeeds\"@\n" +
+	"firstSeeds\x12&\n" +
+	"\x0earchived_below\x18\xcc\b \x01(\x04R\rarchivedBelow\"@\n" +
 	"\vSeedAccount\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x1d\n" +
 	"\n" +
@@ -6196,199 +6619,212 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
-	(*DropCopies)(nil),       // 2: tess.queue.v1.DropCopies
-	(*Delivery)(nil),         // 3: tess.queue.v1.Delivery
-	(*Export)(nil),           // 4: tess.queue.v1.Export
-	(*Delivered)(nil),        // 5: tess.queue.v1.Delivered
-	(*Advance)(nil),          // 6: tess.queue.v1.Advance
-	(*Prolong)(nil),          // 7: tess.queue.v1.Prolong
-	(*Expire)(nil),           // 8: tess.queue.v1.Expire
-	(*GroupQuotas)(nil),      // 9: tess.queue.v1.GroupQuotas
-	(*Batch)(nil),            // 10: tess.queue.v1.Batch
-	(*Op)(nil),               // 11: tess.queue.v1.Op
-	(*AddStock)(nil),         // 12: tess.queue.v1.AddStock
-	(*StockPage)(nil),        // 13: tess.queue.v1.StockPage
-	(*Adopt)(nil),            // 14: tess.queue.v1.Adopt
-	(*Trim)(nil),             // 15: tess.queue.v1.Trim
-	(*Fail)(nil),             // 16: tess.queue.v1.Fail
-	(*Stay)(nil),             // 17: tess.queue.v1.Stay
-	(*Lent)(nil),             // 18: tess.queue.v1.Lent
-	(*Run)(nil),              // 19: tess.queue.v1.Run
-	(*Submit)(nil),           // 20: tess.queue.v1.Submit
-	(*Start)(nil),            // 21: tess.queue.v1.Start
-	(*Register)(nil),         // 22: tess.queue.v1.Register
-	(*Page)(nil),             // 23: tess.queue.v1.Page
-	(*Seal)(nil),             // 24: tess.queue.v1.Seal
-	(*Plan)(nil),             // 25: tess.queue.v1.Plan
-	(*Info)(nil),             // 26: tess.queue.v1.Info
-	(*Common)(nil),           // 27: tess.queue.v1.Common
-	(*Progress)(nil),         // 28: tess.queue.v1.Progress
-	(*Cause)(nil),            // 29: tess.queue.v1.Cause
-	(*History)(nil),          // 30: tess.queue.v1.History
-	(*PieceState)(nil),       // 31: tess.queue.v1.PieceState
-	(*Control)(nil),          // 32: tess.queue.v1.Control
-	(*Salvage)(nil),          // 33: tess.queue.v1.Salvage
-	(*Salvaged)(nil),         // 34: tess.queue.v1.Salvaged
-	(*Reserve)(nil),          // 35: tess.queue.v1.Reserve
-	(*Reservation)(nil),      // 36: tess.queue.v1.Reservation
-	(*Bill)(nil),             // 37: tess.queue.v1.Bill
-	(*Pack)(nil),             // 38: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 39: tess.queue.v1.AddPack
-	(*Software)(nil),         // 40: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 41: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 42: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 43: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 44: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 45: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 46: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 47: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 48: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 49: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 50: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 51: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 52: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 53: tess.queue.v1.Counters
-	(*SeedAccount)(nil),      // 54: tess.queue.v1.SeedAccount
-	(*Keyed)(nil),            // 55: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 56: tess.queue.v1.Refusal
-	(*Account)(nil),          // 57: tess.queue.v1.Account
-	nil,                      // 58: tess.queue.v1.GroupQuotas.BytesEntry
-	nil,                      // 59: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 60: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 61: tess.queue.v1.Plan.MetaEntry
-	nil,                      // 62: tess.queue.v1.Info.SourceRemovalsEntry
-	nil,                      // 63: tess.queue.v1.Restored.KeepsMsEntry
-	(*api.Report)(nil),       // 64: tess.v1.Report
-	(*api.AttemptID)(nil),    // 65: tess.v1.AttemptID
-	(api.Cause)(0),           // 66: tess.v1.Cause
-	(*api.StockedJobs)(nil),  // 67: tess.v1.StockedJobs
-	(*api.Stored)(nil),       // 68: tess.v1.Stored
-	(*api.Attempt)(nil),      // 69: tess.v1.Attempt
-	(*api.Resources)(nil),    // 70: tess.v1.Resources
-	(*api.Lineage)(nil),      // 71: tess.v1.Lineage
-	(*api.File)(nil),         // 72: tess.v1.File
-	(*api.Needs)(nil),        // 73: tess.v1.Needs
-	(*api.Reused)(nil),       // 74: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 75: tess.v1.TaskSpec
-	(*api.Seeds)(nil),        // 76: tess.v1.Seeds
-	(api.Outcome)(0),         // 77: tess.v1.Outcome
-	(*api.Omission)(nil),     // 78: tess.v1.Omission
-	(*api.Part)(nil),         // 79: tess.v1.Part
-	(*api.SoftwareInfo)(nil), // 80: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 81: tess.v1.Upload
-	(*catalog.Header)(nil),   // 82: tess.catalog.v1.Header
+	(*ArchiveJobs)(nil),      // 2: tess.queue.v1.ArchiveJobs
+	(*Volume)(nil),           // 3: tess.queue.v1.Volume
+	(*JobRecords)(nil),       // 4: tess.queue.v1.JobRecords
+	(*JobRecord)(nil),        // 5: tess.queue.v1.JobRecord
+	(*Recall)(nil),           // 6: tess.queue.v1.Recall
+	(*Revision)(nil),         // 7: tess.queue.v1.Revision
+	(*DropCopies)(nil),       // 8: tess.queue.v1.DropCopies
+	(*Delivery)(nil),         // 9: tess.queue.v1.Delivery
+	(*Export)(nil),           // 10: tess.queue.v1.Export
+	(*Delivered)(nil),        // 11: tess.queue.v1.Delivered
+	(*Advance)(nil),          // 12: tess.queue.v1.Advance
+	(*Prolong)(nil),          // 13: tess.queue.v1.Prolong
+	(*Expire)(nil),           // 14: tess.queue.v1.Expire
+	(*GroupQuotas)(nil),      // 15: tess.queue.v1.GroupQuotas
+	(*Batch)(nil),            // 16: tess.queue.v1.Batch
+	(*Op)(nil),               // 17: tess.queue.v1.Op
+	(*AddStock)(nil),         // 18: tess.queue.v1.AddStock
+	(*StockPage)(nil),        // 19: tess.queue.v1.StockPage
+	(*Adopt)(nil),            // 20: tess.queue.v1.Adopt
+	(*Trim)(nil),             // 21: tess.queue.v1.Trim
+	(*Fail)(nil),             // 22: tess.queue.v1.Fail
+	(*Stay)(nil),             // 23: tess.queue.v1.Stay
+	(*Lent)(nil),             // 24: tess.queue.v1.Lent
+	(*Run)(nil),              // 25: tess.queue.v1.Run
+	(*Submit)(nil),           // 26: tess.queue.v1.Submit
+	(*Start)(nil),            // 27: tess.queue.v1.Start
+	(*Register)(nil),         // 28: tess.queue.v1.Register
+	(*Page)(nil),             // 29: tess.queue.v1.Page
+	(*Seal)(nil),             // 30: tess.queue.v1.Seal
+	(*Plan)(nil),             // 31: tess.queue.v1.Plan
+	(*Info)(nil),             // 32: tess.queue.v1.Info
+	(*Common)(nil),           // 33: tess.queue.v1.Common
+	(*Progress)(nil),         // 34: tess.queue.v1.Progress
+	(*Cause)(nil),            // 35: tess.queue.v1.Cause
+	(*History)(nil),          // 36: tess.queue.v1.History
+	(*PieceState)(nil),       // 37: tess.queue.v1.PieceState
+	(*Control)(nil),          // 38: tess.queue.v1.Control
+	(*Salvage)(nil),          // 39: tess.queue.v1.Salvage
+	(*Salvaged)(nil),         // 40: tess.queue.v1.Salvaged
+	(*Reserve)(nil),          // 41: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 42: tess.queue.v1.Reservation
+	(*Bill)(nil),             // 43: tess.queue.v1.Bill
+	(*Pack)(nil),             // 44: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 45: tess.queue.v1.AddPack
+	(*Software)(nil),         // 46: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 47: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 48: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 49: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 50: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 51: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 52: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 53: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 54: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 55: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 56: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 57: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 58: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 59: tess.queue.v1.Counters
+	(*SeedAccount)(nil),      // 60: tess.queue.v1.SeedAccount
+	(*Keyed)(nil),            // 61: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 62: tess.queue.v1.Refusal
+	(*Account)(nil),          // 63: tess.queue.v1.Account
+	nil,                      // 64: tess.queue.v1.GroupQuotas.BytesEntry
+	nil,                      // 65: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 66: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 67: tess.queue.v1.Plan.MetaEntry
+	nil,                      // 68: tess.queue.v1.Info.SourceRemovalsEntry
+	nil,                      // 69: tess.queue.v1.Restored.KeepsMsEntry
+	(*api.Stored)(nil),       // 70: tess.v1.Stored
+	(*api.Report)(nil),       // 71: tess.v1.Report
+	(*api.AttemptID)(nil),    // 72: tess.v1.AttemptID
+	(api.Cause)(0),           // 73: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 74: tess.v1.StockedJobs
+	(*api.Attempt)(nil),      // 75: tess.v1.Attempt
+	(*api.Resources)(nil),    // 76: tess.v1.Resources
+	(*api.Lineage)(nil),      // 77: tess.v1.Lineage
+	(*api.File)(nil),         // 78: tess.v1.File
+	(*api.Needs)(nil),        // 79: tess.v1.Needs
+	(*api.Reused)(nil),       // 80: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 81: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 82: tess.v1.Seeds
+	(api.Outcome)(0),         // 83: tess.v1.Outcome
+	(*api.Omission)(nil),     // 84: tess.v1.Omission
+	(*api.Part)(nil),         // 85: tess.v1.Part
+	(*api.SoftwareInfo)(nil), // 86: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 87: tess.v1.Upload
+	(*catalog.Header)(nil),   // 88: tess.catalog.v1.Header
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
-	10,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
-	20,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	32,  // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	35,  // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	42,  // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	44,  // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	45,  // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	47,  // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	43,  // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
-	10,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
-	21,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	39,  // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	41,  // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	43,  // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
-	22,  // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	48,  // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	46,  // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	50,  // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	56,  // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
-	2,   // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
-	12,  // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
-	4,   // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
-	5,   // 22: tess.queue.v1.Command.delivered:type_name -> tess.queue.v1.Delivered
-	7,   // 23: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
-	8,   // 24: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
-	9,   // 25: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
-	37,  // 26: tess.queue.v1.Command.bill:type_name -> tess.queue.v1.Bill
-	34,  // 27: tess.queue.v1.Command.salvaged:type_name -> tess.queue.v1.Salvaged
-	42,  // 28: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,   // 29: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
-	6,   // 30: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
-	58,  // 31: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
-	11,  // 32: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	19,  // 33: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	64,  // 34: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	65,  // 35: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	16,  // 36: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	18,  // 37: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	15,  // 38: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	17,  // 39: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	14,  // 40: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
-	66,  // 41: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	67,  // 42: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
-	19,  // 43: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
-	64,  // 44: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
-	65,  // 45: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	65,  // 46: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	68,  // 47: tess.queue.v1.Stay.logs:type_name -> tess.v1.Stored
-	69,  // 48: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	70,  // 49: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	26,  // 50: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	23,  // 51: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	24,  // 52: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	71,  // 53: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	23,  // 54: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	24,  // 55: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	26,  // 56: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	71,  // 57: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	27,  // 58: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
-	72,  // 59: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	73,  // 60: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	59,  // 61: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	60,  // 62: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	74,  // 63: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
-	61,  // 64: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
-	75,  // 65: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	62,  // 66: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	3,   // 67: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	76,  // 68: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
-	27,  // 69: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
-	29,  // 70: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	77,  // 71: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	19,  // 72: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	29,  // 73: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	78,  // 74: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	31,  // 75: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	79,  // 76: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	30,  // 77: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,   // 78: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	79,  // 79: tess.queue.v1.Salvage.parts:type_name -> tess.v1.Part
-	68,  // 80: tess.queue.v1.Salvage.logs:type_name -> tess.v1.Stored
-	33,  // 81: tess.queue.v1.Salvaged.jobs:type_name -> tess.queue.v1.Salvage
-	68,  // 82: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	38,  // 83: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	72,  // 84: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	80,  // 85: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	81,  // 86: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	40,  // 87: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	72,  // 88: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	76,  // 89: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	76,  // 90: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
-	63,  // 91: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
-	82,  // 92: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
-	49,  // 93: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	68,  // 94: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	51,  // 95: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	68,  // 96: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	57,  // 97: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	76,  // 98: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	76,  // 99: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	54,  // 100: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	16,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
+	26,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
+	38,  // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	41,  // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	48,  // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	50,  // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	51,  // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	53,  // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	49,  // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	16,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
+	27,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
+	45,  // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	47,  // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	49,  // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	28,  // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	54,  // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	52,  // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	56,  // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	62,  // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	8,   // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
+	18,  // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
+	10,  // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
+	11,  // 22: tess.queue.v1.Command.delivered:type_name -> tess.queue.v1.Delivered
+	13,  // 23: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
+	14,  // 24: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
+	15,  // 25: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
+	43,  // 26: tess.queue.v1.Command.bill:type_name -> tess.queue.v1.Bill
+	40,  // 27: tess.queue.v1.Command.salvaged:type_name -> tess.queue.v1.Salvaged
+	2,   // 28: tess.queue.v1.Command.archive_jobs:type_name -> tess.queue.v1.ArchiveJobs
+	6,   // 29: tess.queue.v1.Command.recall:type_name -> tess.queue.v1.Recall
+	48,  // 30: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,   // 31: tess.queue.v1.ArchiveJobs.volume:type_name -> tess.queue.v1.Volume
+	70,  // 32: tess.queue.v1.Volume.stored:type_name -> tess.v1.Stored
+	5,   // 33: tess.queue.v1.JobRecords.histories:type_name -> tess.queue.v1.JobRecord
+	29,  // 34: tess.queue.v1.JobRecords.plans:type_name -> tess.queue.v1.Page
+	5,   // 35: tess.queue.v1.Recall.histories:type_name -> tess.queue.v1.JobRecord
+	9,   // 36: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
+	12,  // 37: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
+	64,  // 38: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	17,  // 39: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	25,  // 40: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	71,  // 41: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	72,  // 42: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	22,  // 43: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	24,  // 44: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	21,  // 45: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	23,  // 46: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	20,  // 47: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
+	73,  // 48: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	74,  // 49: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	25,  // 50: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
+	71,  // 51: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	72,  // 52: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	72,  // 53: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	70,  // 54: tess.queue.v1.Stay.logs:type_name -> tess.v1.Stored
+	75,  // 55: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	76,  // 56: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	32,  // 57: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	29,  // 58: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	30,  // 59: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	77,  // 60: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	29,  // 61: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	30,  // 62: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	32,  // 63: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	77,  // 64: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	33,  // 65: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
+	78,  // 66: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	79,  // 67: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	65,  // 68: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	66,  // 69: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	80,  // 70: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	67,  // 71: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
+	81,  // 72: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	68,  // 73: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	9,   // 74: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	82,  // 75: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	33,  // 76: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
+	35,  // 77: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	83,  // 78: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	25,  // 79: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	35,  // 80: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	84,  // 81: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	37,  // 82: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	85,  // 83: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	36,  // 84: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,   // 85: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	85,  // 86: tess.queue.v1.Salvage.parts:type_name -> tess.v1.Part
+	70,  // 87: tess.queue.v1.Salvage.logs:type_name -> tess.v1.Stored
+	39,  // 88: tess.queue.v1.Salvaged.jobs:type_name -> tess.queue.v1.Salvage
+	70,  // 89: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	44,  // 90: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	78,  // 91: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	86,  // 92: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	87,  // 93: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	46,  // 94: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	78,  // 95: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	82,  // 96: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	82,  // 97: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	69,  // 98: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
+	88,  // 99: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
+	55,  // 100: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	70,  // 101: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	57,  // 102: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	70,  // 103: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	63,  // 104: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	82,  // 105: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	82,  // 106: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	60,  // 107: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -6425,6 +6861,8 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_GroupQuotas)(nil),
 		(*Command_Bill)(nil),
 		(*Command_Salvaged)(nil),
+		(*Command_ArchiveJobs)(nil),
+		(*Command_Recall)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -6433,7 +6871,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   63,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

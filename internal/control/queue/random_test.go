@@ -224,7 +224,7 @@ func (w *world) dispatch(t *rapid.T) {
 }
 
 func (w *world) committedBy(r *api.Report) bool {
-	v, err := Read(w.leader.db, r.GetId().GetTask())
+	v, err := Read(w.leader.reader(), r.GetId().GetTask())
 	w.leader.check(err)
 	job, err := v.Job(r.GetId().GetJob())
 	w.leader.check(err)

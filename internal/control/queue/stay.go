@@ -89,6 +89,6 @@ func (s *step) keepLastLogs(h *History, i int, logs *api.Stored) {
 	}
 	run := proto.CloneOf(h.Runs[i]) // the feed has shared the old one
 	run.Attempt.Stored, h.Runs[i] = logs, run
-	s.Put(jobsKey(id.GetTask()).U32(id.GetJob()), h)
+	s.amend(id.GetTask(), id.GetJob(), h)
 	books{s}.free(id.GetTask(), -charged(logs))
 }

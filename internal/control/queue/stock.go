@@ -224,7 +224,7 @@ func (s stocking) record(t *task, h *History, run *Run, r *api.Report) {
 	s.account(t, run, savedBefore)
 	s.tombstone(api.AttemptObject(a.GetId()))
 	h.Runs = append(h.Runs, run)
-	s.Put(jobsKey(t.ID).U32(job), h)
+	s.amend(t.ID, job, h)
 	s.noteHistory(t, job)
 	if at == waiting && len(h.GetPieces()) == 0 {
 		s.feed.add(Change{Kind: JobWaiting, Task: t.Task, Job: job})

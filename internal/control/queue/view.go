@@ -37,6 +37,7 @@ type View struct {
 	planned    bool // some plan has been read
 	stock      *StockPage
 	stockPage  uint32
+	volumes    volumes
 }
 
 // Read opens a view of a task, open or ended.
@@ -45,7 +46,7 @@ func Read(r pebble.Reader, task uint64) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &View{Header: Header{ID: task, Info: &Info{}, Progress: p}, r: r, statesPage: math.MaxUint32}
+	v := &View{Header: Header{ID: task, Info: &Info{}, Progress: p}, r: r, statesPage: math.MaxUint32, volumes: volumes{r: r, task: task}}
 	_, err = record.Get(r, infoKey(task), v.Info)
 	return v, err
 }
@@ -181,12 +182,10 @@ func (v *View) each(from uint32, set phases, fn func(job uint32) (bool, error)) 
 }
 
 func (v *View) history(job uint32, st state) (*History, error) {
-	h := &History{}
 	if st&hasHistory == 0 {
-		return h, nil
+		return &History{}, nil
 	}
-	_, err := record.Get(v.r, jobsKey(v.ID).U32(job), h)
-	return h, err
+	return v.volumes.history(job)
 }
 
 // Plan reads what a job has of its own.
@@ -201,6 +200,15 @@ func (v *View) storedPlan(job uint32) (*Plan, error) {
 	if v.plans != nil && job >= v.plansFrom && job <= v.plansLast {
 		v.plansFrom = job
 		v.plans, err = v.findPlan(v.plans, plan)
+		return plan, err
+	}
+	if job < v.Progress.GetArchived() {
+		v.plans = nil
+		page, err := v.volumes.plans(job)
+		if err == nil {
+			v.plansFrom, v.plansLast = job, page.GetLast()
+			v.plans, err = v.findPlan(page.GetPlans(), plan)
+		}
 		return plan, err
 	}
 	// Most views are opened for one job, so a page is copied only from the second on.

@@ -145,17 +145,20 @@ func (t *Txn) Set(key Key, value []byte) { t.Check(t.Batch.Set(key, value, nil))
 // Delete removes one key.
 func (t *Txn) Delete(key Key) { t.Check(t.Batch.Delete(key, nil)) }
 
-// DeleteAll removes every key that starts with prefix. Range deletions slow every later read until they
+// DeleteAll removes every key that starts with prefix.
+func (t *Txn) DeleteAll(prefix Key) { t.DeleteBetween(prefix, prefix.End()) }
+
+// DeleteBetween removes the keys in [from, to). Range deletions slow every later read until they
 // are compacted, so a short run of keys is deleted one by one.
-func (t *Txn) DeleteAll(prefix Key) {
+func (t *Txn) DeleteBetween(from, to Key) {
 	const short = 256
 	var keys []Key
-	t.Check(Scan(t.Batch, prefix, prefix.End(), func(key Key, _ []byte) (bool, error) {
+	t.Check(Scan(t.Batch, from, to, func(key Key, _ []byte) (bool, error) {
 		keys = append(keys, slices.Clone(key))
 		return len(keys) < short, nil
 	}))
 	if len(keys) == short {
-		t.Check(t.Batch.DeleteRange(prefix, prefix.End(), nil))
+		t.Check(t.Batch.DeleteRange(from, to, nil))
 		return
 	}
 	for _, key := range keys {

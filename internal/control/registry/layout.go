@@ -105,6 +105,9 @@ func (s *State) setLayout(given *api.Layout) error {
 	if keep := layout.Settings.KeepOutputsS; keep != 0 && !(keep >= 1 && keep <= api.LongestKeep.Seconds()) {
 		return fmt.Errorf("keep_outputs must lie between 1s and %s", units.Duration(api.LongestKeep))
 	}
+	if after := layout.Settings.ArchiveAfterS; after != 0 && !(after >= 1 && after <= api.LongestKeep.Seconds()) {
+		return fmt.Errorf("archive_after must lie between 1s and %s", units.Duration(api.LongestKeep))
+	}
 	for _, n := range d.Nodes {
 		if n.Region != "" && d.Region(n.Region) == nil {
 			return fmt.Errorf("region %s still has the %s %s; remove that first", n.Region, n.Role.Word(), n.Name)

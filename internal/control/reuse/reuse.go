@@ -10,6 +10,7 @@ package reuse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,7 +53,9 @@ func Plan(ctx context.Context, r pebble.Reader, revoked []string, t Task, emit f
 		err = t.Plans(func(plan *queue.Plan) error { return cmp.Or(ctx.Err(), s.ask(plan)) })
 	}
 	for i := 0; i < len(earlier) && err == nil && s.goesOn(); i++ {
-		err = s.read(ctx, earlier[i])
+		if err = s.read(ctx, earlier[i]); errors.Is(err, queue.ErrArchived) { // so its steps run again
+			err = ctx.Err()
+		}
 	}
 	if err != nil {
 		return nil, err

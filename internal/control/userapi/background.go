@@ -165,7 +165,7 @@ type mergeNode struct {
 
 func (svc *Service) grow(ctx context.Context, task uint64) error {
 	var mergeNodes []mergeNode
-	err := svc.Log.View(func(r pebble.Reader) (err error) {
+	err := svc.front.View(ctx, func(r pebble.Reader) (err error) {
 		mergeNodes, err = readMergeNodes(r, task)
 		return err
 	})

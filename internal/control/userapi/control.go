@@ -60,6 +60,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 		defer unlock()
 	}
 	var warnings []string
+	var recalls []*queue.Recall
 	earlier, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.ControlResponse, error) {
 		if changed, found, err := c.Repeats(r); found || err != nil {
 			return &api.ControlResponse{Changed: changed}, err
@@ -80,7 +81,9 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			}
 		}
 		if action == queue.Control_ACTION_REMOVE {
-			warnings, err = checkRemoval(r, v, req)
+			if warnings, err = checkRemoval(r, v, req); err == nil {
+				recalls, err = chain.Recalls(req.GetJobs())
+			}
 		}
 		return nil, err
 	})
@@ -96,6 +99,11 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			return nil, err
 		}
 		defer unlock()
+	}
+	for _, recall := range recalls {
+		if _, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Recall{Recall: recall}}); err != nil {
+			return nil, err
+		}
 	}
 	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
 	if c.GetSalvages() {

@@ -27,7 +27,7 @@ func (svc *Service) addProgress(ctx context.Context, tasks ...*api.TaskStatus) {
 	}
 	surveys, now, fresh := map[*api.TaskStatus]*progress.Survey{}, time.Now(), time.Hour
 	var stepping []*api.Attempt
-	_ = svc.Log.View(func(r pebble.Reader) error {
+	_ = svc.front.Glance(func(r pebble.Reader) error {
 		for _, s := range tasks {
 			if _, good := svc.figures.Get(s, now); good || len(surveys) == mostSurveyed || len(tasks) > 1 && s.GetEndedMs() != 0 {
 				continue

@@ -67,10 +67,7 @@ func filesOfJobs(r pebble.Reader, h *catalog.Header, task uint64, jobs []uint32)
 // removedJobs lists in order the jobs of a task whose outputs have been removed where they count: a retry may have made new ones.
 func removedJobs(chain queue.Chain) (jobs []uint32, err error) {
 	for _, v := range chain {
-		err = errors.Join(err, v.Histories(func(job uint32, h *queue.History) error {
-			if !h.GetRemoved() {
-				return nil
-			}
+		err = errors.Join(err, v.Removed(func(job uint32) error {
 			counts, _, err := chain.Find(job)
 			if counts == v {
 				jobs = append(jobs, job)

@@ -59,7 +59,7 @@ func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.Co
 	}
 	resp := &api.ControlResponse{Changed: result.Count, RetryTask: result.ID, Warnings: warnings}
 	if err == nil && laidOver != nil {
-		err = svc.Log.View(func(r pebble.Reader) (err error) {
+		err = svc.front.View(ctx, func(r pebble.Reader) (err error) {
 			resp.Merges, err = svc.mergesBehind(ctx, r, original, result.ID, *laidOver)
 			return err
 		})

@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
+	"example.org/tess/internal/control/archive"
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/delivery"
 	"example.org/tess/internal/control/frontend"
@@ -50,6 +51,7 @@ type Config struct {
 	Directory func() *api.Directory // the logged one, which may be newer than the node's
 	Live      Live
 	Archive   *accounting.Archive
+	Jobs      *archive.Archive           // as in frontend.Config
 	Known     func(addition uint32) bool // whether every matchmaker knows an addition to the log
 	Receipts  *receipts.Checker
 	Room      func() error // if set, it may refuse new work for lack of room elsewhere
@@ -81,7 +83,7 @@ func New(cfg Config) *Service {
 	toStores := &http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}
 	svc := &Service{
 		Config: cfg,
-		front:  frontend.New(frontend.Config{Node: n, Log: cfg.Log, Queue: cfg.Queue, Directory: cfg.Directory, Known: cfg.Known, Receipts: cfg.Receipts, Room: cfg.Room}),
+		front:  frontend.New(frontend.Config{Node: n, Log: cfg.Log, Queue: cfg.Queue, Directory: cfg.Directory, Known: cfg.Known, Receipts: cfg.Receipts, Room: cfg.Room, Jobs: cfg.Jobs}),
 		stores: storeclient.New(toStores, cfg.Directory),
 		trees:  newTaskSet(), starts: newTaskSet(), cancelled: make(chan struct{}, 1),
 	}

@@ -21,7 +21,7 @@ func (c custody) DropCopies(ctx context.Context, req *api.DropCopiesRequest) (*a
 	for _, surplus := range req.GetCopies() {
 		objects = append(objects, surplus.GetObject())
 	}
-	homes, err := c.homes(objects)
+	homes, err := c.homes(ctx, objects)
 	if err != nil || len(req.GetCopies()) == 0 {
 		return &api.DropCopiesResponse{Homes: homes}, err
 	}
@@ -37,12 +37,14 @@ func (c custody) DropCopies(ctx context.Context, req *api.DropCopiesRequest) (*a
 	return &api.DropCopiesResponse{}, err
 }
 
-func (c custody) homes(objects []string) (map[string]string, error) {
+func (c custody) homes(ctx context.Context, objects []string) (map[string]string, error) {
 	homes := map[string]string{}
-	return homes, c.Log.View(func(r pebble.Reader) error {
+	return homes, c.front.View(ctx, func(r pebble.Reader) error {
 		for _, object := range objects {
 			job, run, err := queue.Maker(r, object)
-			if err != nil {
+			if record.IsRefusal(err) { // its record is gone, so it stays where it is
+				continue
+			} else if err != nil {
 				return err
 			} else if job == nil || run.GetAttempt().GetStored() != nil {
 				homes[object] = placement.Home(run.GetAttempt())

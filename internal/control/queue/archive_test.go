@@ -1,0 +1,313 @@
+package queue
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// newRuled returns a member of a grid that has no matchmaker of release 0.8 left.
+func newRuled(t tester) *member {
+	m := newMember(t)
+	m.do(&Command{Kind: &Command_Recall{&Recall{}}})
+	return m
+}
+
+func (m *member) reader() pebble.Reader {
+	return WithLibrary(m.db, func(v *Volume) (*JobRecords, error) {
+		if records := m.stores[v.GetStored().GetObject()]; records != nil {
+			return records, nil
+		}
+		return nil, errors.New("no store answers")
+	})
+}
+
+// prepare stores the next volume of a task, and returns the command that would archive it, or nil.
+func (m *member) prepare(task uint64, size int) *Command {
+	c, records, err := NextVolume(m.db, task, size)
+	if m.check(err); c == nil {
+		return nil
+	}
+	if len(records.GetHistories())+len(records.GetPlans()) > 0 {
+		c.Volume.Stored = &api.Stored{Object: fmt.Sprintf("task/%d/records-%d/", task, len(m.stores))}
+		m.stores[c.Volume.Stored.Object] = records
+	}
+	return &Command{Kind: &Command_ArchiveJobs{c}}
+}
+
+func (m *member) due() (tasks []uint64) {
+	below, err := Unarchived(m.db, 0, math.MaxInt64, func(task uint64) bool { tasks = append(tasks, task); return true })
+	m.check(err)
+	m.do(&Command{Kind: &Command_ArchiveJobs{&ArchiveJobs{ArchivedBelow: below}}})
+	return tasks
+}
+
+func (m *member) archiveAll(size int) {
+	for _, task := range m.due() {
+		for c := m.prepare(task, size); c != nil; c = m.prepare(task, size) {
+			m.check(m.do(c).Err)
+		}
+	}
+}
+
+// recalls returns what must come before a removal of one job.
+func (m *member) recalls(task uint64, job uint32) (commands []*Command) {
+	if chain, err := ReadChain(m.reader(), task); err == nil {
+		recalls, err := chain.Recalls([]uint32{job})
+		m.check(err)
+		for _, recall := range recalls {
+			commands = append(commands, &Command{Kind: &Command_Recall{recall}})
+		}
+	}
+	return commands
+}
+
+func removalCommand(task uint64, jobs ...uint32) *Command {
+	return &Command{Kind: &Command_Control{&Control{Action: Control_ACTION_REMOVE, Task: task, Jobs: jobs, Recorded: true}}}
+}
+
+// allRead is all that readers can learn of jobs, and what the stores are told.
+func allRead(m *member, r pebble.Reader) (lines []string) {
+	say := func(what ...any) { lines = append(lines, fmt.Sprintln(what...)) }
+	encoded := func(message proto.Message) string {
+		data, err := record.Encode(message)
+		m.check(err)
+		return fmt.Sprintf("%x", data)
+	}
+	m.check(List(r, "", 0, func(task uint64, p *Progress) (bool, error) {
+		v, err := Read(r, task)
+		m.check(err)
+		say(task, p.GetStoredBytes(), p.GetRemovals())
+		m.check(v.Histories(func(job uint32, h *History) error { say(job, encoded(h)); return nil }))
+		m.check(v.Removed(func(job uint32) error { say("removed", job); return nil }))
+		for job := v.Info.GetSpan(); job > 0; job -= min(job, 37) { // against the order that views expect
+			plan, err := v.Plan(job - 1)
+			m.check(err)
+			say(encoded(plan))
+		}
+		return true, Chain{v}.Each(0, "", func(v *View, number uint32) (bool, error) {
+			job, err := v.Job(number)
+			m.check(err)
+			say(job.State, job.Reason, encoded(job.Plan), encoded(job.History))
+			for _, run := range job.Earlier {
+				object := api.AttemptObject(run.GetAttempt().GetId())
+				referred, err := Refers(r, object)
+				say(object, referred, err, CheckKept(r, &api.File{Object: object}))
+			}
+			return true, nil
+		})
+	}))
+	m.check(EachPromised(r, func(s *api.Stored) error {
+		if !strings.Contains(s.GetObject(), "records-") {
+			say("promised", s.GetObject())
+		}
+		return nil
+	}, m.check))
+	say(m.tombstones(), m.q.StoredBytes())
+	return lines
+}
+
+func plansOf(span uint32) []*Page {
+	var pager Pager
+	for job := uint32(0); job < span; job += 1 + job%3 {
+		_ = pager.Add(&Plan{Job: job, Args: []string{strings.Repeat(fmt.Sprint(job), 40)}}) // it cannot fail
+	}
+	return pager.Take()
+}
+
+// One history is applied twice. On one member, volumes are cut anywhere, and they and recalls are logged late or twice.
+func TestArchivingChangesNothingThatIsReadOrDeleted(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := &world{leader: newMember(t), follower: newMember(t), spans: map[uint64]uint32{}, commits: map[jobID]string{}}
+		plain, m := newRuled(t), newRuled(t)
+		var late []*Command
+		both := func(c *Command) {
+			want, got := plain.do(proto.CloneOf(c)), m.do(proto.CloneOf(c))
+			for i, op := range c.GetBatch().GetOps() {
+				if p, _ := ReadProgress(m.db, cmp.Or(op.GetReport().GetId(), op.GetUndo()).GetTask()); p.GetArchived() > 0 && got.Verdicts[i] == Stale {
+					want.Verdicts[i] = Stale
+				}
+			}
+			if !reflect.DeepEqual(want, got) {
+				t.Fatalf("%v gave %v, and without archives %v", c, got, want)
+			}
+		}
+		w.submit(t)
+		for range rapid.IntRange(20, 80).Draw(t, "steps") {
+			rapid.SampledFrom([]func(*rapid.T){w.submit, w.dispatch, w.dispatch, w.dispatch, w.control, w.retry, w.chore}).Draw(t, "action")(t)
+			for _, c := range w.logged {
+				if submit := c.GetSubmit(); submit.GetInfo() != nil {
+					submit.Pages = plansOf(submit.GetInfo().GetSpan())
+				}
+				both(c)
+			}
+			w.logged = nil
+			switch at := w.pickJob(t); rapid.IntRange(0, 3).Draw(t, "archiving") {
+			case 0:
+				recalls := m.recalls(at.task, at.job)
+				for _, c := range recalls {
+					m.do(c)
+				}
+				both(removalCommand(at.task, at.job))
+				late = append(late, recalls...)
+			case 1:
+				for _, task := range m.due() {
+					late = append(late, m.prepare(task, rapid.SampledFrom([]int{1, 100, 5000, 1 << 20}).Draw(t, "size")))
+				}
+			default:
+				for _, c := range late {
+					if rapid.Bool().Draw(t, "arrives") {
+						m.do(c)
+					}
+				}
+				late = late[len(late)/2:]
+			}
+		}
+		for _, finally := range []func(){func() {}, func() { m.archiveAll(300) }, m.restart} {
+			finally()
+			want, got := allRead(plain, plain.db), allRead(m, m.reader())
+			for i := range want {
+				if i >= len(got) || got[i] != want[i] || len(got) != len(want) {
+					t.Fatalf("line %d of %d and %d is %q, and without archives %q", i, len(got), len(want), got[min(i, len(got)-1)], want[i])
+				}
+			}
+		}
+		if tasks := m.due(); len(tasks) > 0 {
+			t.Fatalf("%v are still due", tasks)
+		}
+	})
+}
+
+// runAll runs a new task whose jobs all commit.
+func (m *member) runAll(info *Info) uint64 {
+	task := m.do(submitCommand(&Submit{Info: info, Pages: plansOf(info.GetSpan()), Seal: &Seal{}})).ID
+	for job := range info.GetSpan() {
+		id := &api.AttemptID{Task: task, Job: job, Attempt: 1}
+		m.apply(batchCommand(0, bindOp(id, 1), &Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}}))
+	}
+	m.commit()
+	return task
+}
+
+func (m *member) bytesUnder(prefixes ...record.Key) (size int) {
+	for _, prefix := range prefixes {
+		m.check(record.Scan(m.db, prefix, prefix.End(), func(key record.Key, value []byte) (bool, error) {
+			size += len(key) + len(value)
+			return true, nil
+		}))
+	}
+	return size
+}
+
+func TestAnArchivedTaskKeepsLittleMoreThanAByteForEachJob(t *testing.T) {
+	m := newRuled(t)
+	task := m.runAll(newInfo("ada", 3000))
+	open := m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID
+	if _, err := Unarchived(m.db, 0, m.now.UnixMilli()-1, func(task uint64) bool { t.Errorf("task %d is due early", task); return true }); err != nil {
+		t.Fatal(err)
+	}
+	m.archiveAll(1 << 20)
+	if size := m.bytesUnder(changingKeys(task), plansKey(task)); size > 3600 {
+		t.Errorf("it keeps %d bytes", size)
+	}
+	if m.due(); m.q.counters.GetArchivedBelow() != open {
+		t.Errorf("the next search begins at task %d", m.q.counters.GetArchivedBelow())
+	}
+	m.check(m.do(removalCommand(task)).Err)
+	if size := m.bytesUnder(changingKeys(task), plansKey(task)); size > 0 || !slices.Equal(m.tombstones(), []string{api.TaskObjects(task)}) {
+		t.Errorf("its removal leaves %d bytes, and the tombstones %v", size, m.tombstones())
+	}
+}
+
+func TestAVolumeThatCannotBeReadIsNeverTakenForNothing(t *testing.T) {
+	m := newRuled(t)
+	task := m.runAll(newInfo("ada", 2))
+	m.archiveAll(1 << 20)
+	volumes, object := slices.Collect(maps.Keys(m.stores)), api.AttemptObject(&api.AttemptID{Task: task, Attempt: 1})
+	clear(m.stores)
+	for _, r := range []pebble.Reader{m.db, m.reader()} {
+		v, err := Read(r, task)
+		m.check(err)
+		_, jobErr := v.Job(0)
+		_, planErr := v.Plan(0)
+		_, _, makerErr := Maker(r, object)
+		_, recallErr := Chain{v}.Recalls([]uint32{0})
+		for i, err := range []error{jobErr, planErr, makerErr, recallErr, v.Histories(nil)} {
+			if !errors.Is(err, ErrArchived) || record.IsRefusal(err) {
+				t.Errorf("read %d gave %v", i, err)
+			}
+		}
+		if referred, err := Refers(r, object); !referred || err != nil || CheckKept(r, &api.File{Object: object}) != nil {
+			t.Errorf("the output is given up: %v", err)
+		}
+		var promised []string
+		unread := 0
+		m.check(EachPromised(r, func(s *api.Stored) error { promised = append(promised, s.GetObject()); return nil }, func(error) { unread++ }))
+		if !slices.Equal(promised, volumes) || unread != 1 {
+			t.Errorf("the stores must have %v, and %d volumes are unread", promised, unread)
+		}
+	}
+	if err := m.do(removalCommand(task, 0)).Err; !errors.Is(err, record.ErrFull) {
+		t.Errorf("a removal with no recall gave %v", err)
+	}
+}
+
+func TestTheRepeatOfAnArchivedHandoutDeletesNothing(t *testing.T) {
+	m := newRuled(t)
+	task := m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID
+	m.do(&Command{Kind: &Command_AddStock{&AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0}}}}}})
+	id := &api.AttemptID{Task: task, Attempt: 1, Handout: 1<<32 | 1}
+	adopt := func() {
+		m.do(batchCommand(0, &Op{Adopt: &Adopt{Run: bindOp(id, 1).GetBind(), Report: &api.Report{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}}}))
+	}
+	adopt()
+	want := allRead(m, m.db)
+	m.archiveAll(1 << 20)
+	adopt()
+	if got := allRead(m, m.reader()); len(m.stores) != 1 || !slices.Equal(got, want) {
+		t.Errorf("with %d volumes, %v has become %v", len(m.stores), want, got)
+	}
+}
+
+func TestCopiesAreStillDroppedOnceAStoppedDeliveryGoesOn(t *testing.T) {
+	m, info := newRuled(t), newInfo("ada", 2)
+	info.Delivery = &Delivery{Destination: "tape", Folder: "ada/out", DropCopies: true}
+	task := m.runAll(info)
+	if due := m.due(); len(due) > 0 {
+		t.Errorf("%v are due while they are delivered", due)
+	}
+	deliver := func(number, job uint32) {
+		m.do(&Command{Kind: &Command_Delivered{&Delivered{Advances: []*Advance{{Task: task, Number: number, ReadBack: []uint32{job}, Close: true}}}}})
+	}
+	deliver(1, 0)
+	m.archiveAll(1 << 20)
+	m.check(m.do(&Command{Kind: &Command_Export{&Export{Delivery: &Delivery{Task: task, Destination: "tape", Folder: "ada/out"}}}}).Err)
+	deliver(2, 1)
+	for job := range uint32(2) {
+		object := api.AttemptObject(&api.AttemptID{Task: task, Job: job, Attempt: 1})
+		if to, err := DroppedTo(m.reader(), object); to != "tape" || len(m.stores) != 1 || !slices.Contains(m.tombstones(), object) {
+			t.Errorf("job %d is dropped to %q (%v), and the tombstones are %v", job, to, err, m.tombstones())
+		}
+	}
+}
+
+func TestNothingIsArchivedWhileRelease08MayApplyTheLog(t *testing.T) {
+	m := newMember(t)
+	m.runAll(newInfo("ada", 1))
+	if _, err := Unarchived(m.db, 0, math.MaxInt64, func(task uint64) bool { t.Errorf("task %d is due", task); return true }); err != nil {
+		t.Fatal(err)
+	}
+}
