@@ -452,15 +452,16 @@ func (x *HoursColumn) GetCores() map[string]float64 {
 }
 
 type RegionHours struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	FetchedBytes  float64                `protobuf:"fixed64,2,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"` // over its link
-	LinkBytes     float64                `protobuf:"fixed64,3,opt,name=link_bytes,json=linkBytes,proto3" json:"link_bytes,omitempty"`          // that its link could have carried, at the layout's rate or else the best that was seen
-	ServedBytes   float64                `protobuf:"fixed64,4,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`    // by its caches
-	LentCoreS     float64                `protobuf:"fixed64,5,opt,name=lent_core_s,json=lentCoreS,proto3" json:"lent_core_s,omitempty"`
-	RunningCoreS  float64                `protobuf:"fixed64,6,opt,name=running_core_s,json=runningCoreS,proto3" json:"running_core_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FetchedBytes        float64                `protobuf:"fixed64,2,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"` // over its link
+	LinkBytes           float64                `protobuf:"fixed64,3,opt,name=link_bytes,json=linkBytes,proto3" json:"link_bytes,omitempty"`          // that its link could have carried, at the layout's rate or else the best that was seen
+	ServedBytes         float64                `protobuf:"fixed64,4,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`    // by its caches
+	LentCoreS           float64                `protobuf:"fixed64,5,opt,name=lent_core_s,json=lentCoreS,proto3" json:"lent_core_s,omitempty"`
+	RunningCoreS        float64                `protobuf:"fixed64,6,opt,name=running_core_s,json=runningCoreS,proto3" json:"running_core_s,omitempty"`
+	BestServedBytesPerS float64                `protobuf:"fixed64,7,opt,name=best_served_bytes_per_s,json=bestServedBytesPerS,proto3" json:"best_served_bytes_per_s,omitempty"` // over any tenth of the period
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegionHours) Reset() {
@@ -531,6 +532,13 @@ func (x *RegionHours) GetLentCoreS() float64 {
 func (x *RegionHours) GetRunningCoreS() float64 {
 	if x != nil {
 		return x.RunningCoreS
+	}
+	return 0
+}
+
+func (x *RegionHours) GetBestServedBytesPerS() float64 {
+	if x != nil {
+		return x.BestServedBytesPerS
 	}
 	return 0
 }
@@ -662,7 +670,7 @@ const file_api_hours_proto_rawDesc = "" +
 	"\n" +
 	"CoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xce\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x84\x02\n" +
 	"\vRegionHours\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfetched_bytes\x18\x02 \x01(\x01R\ffetchedBytes\x12\x1d\n" +
@@ -670,7 +678,8 @@ const file_api_hours_proto_rawDesc = "" +
 	"link_bytes\x18\x03 \x01(\x01R\tlinkBytes\x12!\n" +
 	"\fserved_bytes\x18\x04 \x01(\x01R\vservedBytes\x12\x1e\n" +
 	"\vlent_core_s\x18\x05 \x01(\x01R\tlentCoreS\x12$\n" +
-	"\x0erunning_core_s\x18\x06 \x01(\x01R\frunningCoreS\"\xc5\x01\n" +
+	"\x0erunning_core_s\x18\x06 \x01(\x01R\frunningCoreS\x124\n" +
+	"\x17best_served_bytes_per_s\x18\a \x01(\x01R\x13bestServedBytesPerS\"\xc5\x01\n" +
 	"\tSiteHours\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cores\x18\x02 \x03(\x02R\x05cores\x12\x1f\n" +

@@ -122,7 +122,7 @@ func (c *Client) Partial(ctx context.Context, task uint64, dir string, opts Part
 
 	p := &Partial{Task: task, State: shown.GetStatus().GetState(), Globs: opts.Globs, Merge: shown.GetSpec().GetProgram().GetMerge(), Jobs: []PartialJob{}}
 	earlier, shares := g.earlier(), newShares(g.program)
-	err = inOrder(ctx, c.listJobs(ctx, &api.JobsRequest{Task: task, WithPieces: true, WithoutInputs: true}), func(ctx context.Context, job Job) (func() error, error) {
+	err = inOrder(ctx, c.JobsAs(ctx, &api.JobsRequest{Task: task, WithPieces: true, WithoutInputs: true}), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetIntermediate() {
 			return nil, nil
 		}

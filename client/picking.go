@@ -31,7 +31,7 @@ func (c *Client) newPicker(ctx context.Context, task uint64, program *api.Progra
 	if len(patterns) == 0 || p.inSteps || !api.KeepsSteps(program, 2) {
 		return p, nil
 	}
-	for job, err := range c.listJobs(ctx, &api.JobsRequest{Task: task, WithPieces: true}) {
+	for job, err := range c.JobsAs(ctx, &api.JobsRequest{Task: task, WithPieces: true}) {
 		if err != nil {
 			return p, err
 		}

@@ -338,10 +338,11 @@ func OutcomeWord(a *api.Attempt) string {
 
 // Jobs lists a task's jobs in order, following its retries: all of them, or those in one state.
 func (c *Client) Jobs(ctx context.Context, task uint64, state string) iter.Seq2[Job, error] {
-	return c.listJobs(ctx, &api.JobsRequest{Task: task, State: state})
+	return c.JobsAs(ctx, &api.JobsRequest{Task: task, State: state})
 }
 
-func (c *Client) listJobs(ctx context.Context, first *api.JobsRequest) iter.Seq2[Job, error] {
+// JobsAs lists all the jobs that a request asks for, page by page.
+func (c *Client) JobsAs(ctx context.Context, first *api.JobsRequest) iter.Seq2[Job, error] {
 	return func(yield func(Job, error) bool) {
 		req := proto.CloneOf(first)
 		for req.Limit = 5000; ; {

@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 
 	root.AddCommand(newCacheCommand())
 
-	root.AddCommand(newSimulateCommand(), newScoreCommand(), newCompareCommand(), newHuntCommand())
+	root.AddCommand(newSimulateCommand(), newExportCommand(), newScoreCommand(), newCompareCommand(), newHuntCommand())
 
 	root.AddCommand(newJobsCommand(), newCostsCommand())
 

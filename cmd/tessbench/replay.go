@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/bench/plot"
 	"example.org/tess/internal/bench/replay"
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/whatif"
 )
 
 const (
@@ -40,6 +41,7 @@ func limitFlag(cmd *cobra.Command, limit *float64) {
 func newReplayCommand() *cobra.Command {
 	var o replay.Options
 	var limit float64
+	var purchase string
 	cmd := &cobra.Command{
 		Use:   "replay DIR --out OUT",
 		Short: "Run a scenario on this machine, and check every promise",
@@ -49,6 +51,12 @@ func newReplayCommand() *cobra.Command {
 			s, err := bound.Load(args[0])
 			if err != nil {
 				return err
+			}
+			if purchase != "" {
+				if err := whatif.Apply(s, purchase); err != nil {
+					return err
+				}
+				s.Bounds = bound.Of(s)
 			}
 			o.Progress = cmd.ErrOrStderr()
 			if limit > 0 {
@@ -66,6 +74,8 @@ func newReplayCommand() *cobra.Command {
 	replayFlags(cmd, &o)
 	policyFlag(cmd, &o.Policy)
 	cmd.Flags().BoolVar(&o.Factory, "factory", false, "take pilots' joins as capacity on offer, and let factories start them")
+	cmd.Flags().StringVar(&purchase, "what-if", "", "first make this `change`, as simulate does")
+	cmd.Flags().BoolVar(&o.Export, "export", false, "also export the night from the grid, as a real one would be, to OUT/exported")
 	cmd.Flags().BoolVar(&o.Keep, "keep", false, "leave the nodes' disks behind")
 	cmd.Flags().Uint64Var(&o.MaxQueued, "max-queued", 0, "admit only so many queued `jobs`, to test overload (default: the grid's limit)")
 	cmd.Flags().IntVar(&o.ExitOnSave, "exit-on-save", 0, "have one task in `N` exit 85 and restart at each save (default: all save on a signal)")

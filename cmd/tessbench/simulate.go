@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -21,6 +22,7 @@ import (
 	"example.org/tess/internal/bench/generate"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/virtual"
+	"example.org/tess/internal/bench/whatif"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -49,7 +51,7 @@ func (sim *simulation) run(ctx context.Context, s *scenario.Scenario, o virtual.
 func newSimulateCommand() *cobra.Command {
 	var (
 		changed              map[string]string
-		policies             []string
+		policies, purchases  []string
 		seeds                []uint
 		size                 generate.Options
 		asJSON, trace, tight bool
@@ -59,7 +61,8 @@ func newSimulateCommand() *cobra.Command {
 		Use:   "simulate DIR|NAME...",
 		Short: "Run scenarios against the real scheduler in virtual time",
 		Long: "Run scenarios against the real scheduler in virtual time, with modelled pilots, caches and links.\n" +
-			"An argument is a scenario folder, or a name to generate for each seed: " + strings.Join(generate.Names(), ", ") + ".",
+			"An argument is a scenario folder, or a name to generate for each seed: " + strings.Join(generate.Names(), ", ") + ".\n\n" +
+			"Each --what-if is compared with no change on the same seeds, which vary a folder's night a little.\n" + whatif.Syntax,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			weights, err := parseWeights(changed)
@@ -67,6 +70,13 @@ func newSimulateCommand() *cobra.Command {
 				return err
 			}
 			size.Undivided = cmd.Flags().Changed("divisible")
+			if len(purchases) > 0 {
+				if len(args) > 1 || len(policies) != 1 {
+					return errors.New("--what-if takes one scenario and one policy")
+				}
+				model.Policy, model.Weights = policies[0], weights
+				return answerWhatIf(cmd, args[0], seeds, purchases, size, model, asJSON)
+			}
 			atOnce := runtime.GOMAXPROCS(0)
 			if size.Full && size.Scale == 0 {
 				atOnce = 1
@@ -120,6 +130,7 @@ func newSimulateCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringSliceVar(&policies, "policy", schedule.Policies()[:1], "policies to compare, of "+strings.Join(schedule.Policies(), ", "))
 	f.UintSliceVar(&seeds, "seeds", []uint{1}, "seeds for generated scenarios")
+	f.StringArrayVar(&purchases, "what-if", nil, "say what this `change` would gain, over 12 seeds unless --seeds names others; may repeat")
 	addScenarioFlags(cmd, &size)
 	addWeightsFlag(cmd, &changed)
 	f.BoolVar(&tight, "tight-bound", false, "also compare with a bound that counts copies between regions; some seconds a run")

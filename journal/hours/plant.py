@@ -15,16 +15,19 @@ def read(path: Path) -> Rows:
 
 
 def plant(kind: str, t: dict[str, Any], jobs: Rows, events: Rows, bounds: dict[str, float]) -> None:
-    """Slow one resource, so that by itself it needs about 1.6 times the night's bound."""
+    """Slow one resource, so that by itself it needs about 1.6 times the night's bound.
+
+    Regions fetch about twice the least bytes.
+    """
     night = 1.6 * bounds["finish_s"]
     caches = [c for r in t["regions"] for c in r["cache_nodes"]]
     if kind == "link":
         for r in t["regions"]:
-            r["link_bytes_per_s"] = bounds["least_origin_bytes"] / night / len(t["regions"])
+            r["link_bytes_per_s"] = 2 * bounds["least_origin_bytes"] / night / len(t["regions"])
         t["output_bytes"] = 200
     elif kind == "origin":  # the grid is not told
         for o in t["origins"]:
-            factor = bounds["least_origin_bytes"] / night / len(t["origins"]) / o["egress_bytes_per_s"]
+            factor = 2 * bounds["least_origin_bytes"] / night / len(t["origins"]) / o["egress_bytes_per_s"]
             events.append({"time_s": 0, "action": "throttle", "kind": "origin", "target": o["name"], "factor": factor})
     elif kind == "cache":
         for c in caches:

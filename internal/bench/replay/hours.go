@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.org/tess/api"
+	"example.org/tess/internal/bench/export"
 	"example.org/tess/internal/localgrid"
 )
 
@@ -18,5 +20,15 @@ func (m *machine) saveHours(ctx context.Context, zero time.Time) {
 		if err := os.WriteFile(filepath.Join(m.out, name), out, 0o644); err != nil {
 			m.say("%v", err)
 		}
+	}
+}
+
+func (m *machine) export(ctx context.Context, zero time.Time) {
+	night, err := export.From(ctx, m.admin, &api.HoursRequest{FromMs: zero.UnixMilli()})
+	if err == nil {
+		err = night.Save(filepath.Join(m.out, "exported"))
+	}
+	if err != nil {
+		m.say("export the night: %v", err)
 	}
 }

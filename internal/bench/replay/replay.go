@@ -55,6 +55,8 @@ type Options struct {
 	LearnColumns bool
 	// DeliverAll has every task delivered, and not only those whose jobs say so. The stores drop their copies of every other one.
 	DeliverAll bool
+	// Export writes the night as the grid remembers it, to check the export against its source.
+	Export bool
 }
 
 func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *machine, err error) {
@@ -134,6 +136,9 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	m.night(ctx, zero, func() { atLimit = m.drive(ctx, u, zero, o.Policy) })
 	m.network.Lift()
 	m.saveHours(ctx, zero)
+	if o.Export {
+		m.export(ctx, zero)
+	}
 	if !atLimit {
 		m.settle(ctx)
 	}

@@ -48,15 +48,15 @@ const (
 
 func (k Kind) isCause() bool { return k >= Running && k <= Unrecorded }
 
-// words returns k's name in JSON, what it means, and the resource that is short, with @ for the place.
+// words returns k's name in JSON, what it means, and the resource that is short, with @ for the place and ~ for an s if there are several.
 func (k Kind) words() (name, text, resource, anyPlace string) {
 	w := [...][4]string{
 		Running:    {"running", "running", "the number of cores", ""},
 		FairShare:  {"fair_share", "waiting for a turn in fair share, while other jobs had the cores", "the limit on one user's running jobs", ""},
-		Link:       {"link", "waiting for data to cross a region's link", "the link into @", "the regions"},
+		Link:       {"link", "waiting for data to cross a region's link", "the link~ into @", "the regions"},
 		Origin:     {"origin", "waiting for an origin that was slow, down or recalling from tape", "@", "the origins"},
 		Cache:      {"cache", "waiting for caches to serve data that they had", "the speed of the caches of @", "the regions"},
-		SiteLink:   {"site_link", "waiting for data to cross a site's own link", "the link of @", "the sites"},
+		SiteLink:   {"site_link", "waiting for data to cross a site's own link", "the link~ of @", "the sites"},
 		CacheRoom:  {"cache_room", "waiting for room in the caches", "the size of the caches of @", "the regions"},
 		Machine:    {"machine", "waiting for a machine that fits", "machines that fit the queued jobs", ""},
 		Reclaim:    {"reclaim", "work that was lost with a reclaimed or silent machine", "reclaims at @", "the sites"},
@@ -74,10 +74,12 @@ func (k Kind) words() (name, text, resource, anyPlace string) {
 // resource names what was short, at one place or, with none, at several.
 func (k Kind) resource(place string) string {
 	_, _, text, anyPlace := k.words()
+	plural := "s"
 	if place != "" {
+		plural = ""
 		place = map[string]string{"the regions": "region ", "the sites": "site ", "the origins": "origin "}[anyPlace] + place
 	}
-	return strings.Replace(text, "@", cmp.Or(place, anyPlace), 1)
+	return strings.NewReplacer("@", cmp.Or(place, anyPlace), "~", plural).Replace(text)
 }
 
 // A key names a row.

@@ -44,6 +44,7 @@ type demand struct {
 	cores  float64
 	unfit  float64                     // that no pilot could give
 	capped float64                     // that their users may not have
+	unread float64                     // that are too far back in the queue to be planned for, and are taken to be like the rest
 	room   map[*region]map[key]float64 // that would find room in a region, by what keeps them out
 }
 
@@ -161,6 +162,7 @@ func (c *Clerk) sample(why []share, h *schedule.Holdups, cores float64) []share 
 		c.round.capped += cores
 		return append(why, share{key{kind: FairShare}, part})
 	case len(h.In) == 0:
+		c.round.unread += cores
 		return c.likeOthers(why, part, cores)
 	}
 	idle, room := part*c.idleShare(cores), 0.0
@@ -223,13 +225,14 @@ func (c *Clerk) likeOthers(why []share, part, cores float64) []share {
 // since the night would be over but for them.
 func (c *Clerk) shareCores(rates *sums) (busy bool) {
 	d, doing := &c.demand, sums{}
-	spare, placed := c.idle, 0.0
+	spare, placed, fit := c.idle, 0.0, d.cores-d.unfit-d.capped
+	scale := fit / max(fit-d.unread, 1e-9)
 	doing.add(key{kind: Tail}, c.lent-c.idle)
 	for _, r := range c.regions {
 		doing.add(key{Upload, r.name}, r.uploading)
 		for k, cores := range d.room[r] {
-			doing.add(k, cores)
-			placed += cores
+			doing.add(k, scale*cores)
+			placed += scale * cores
 		}
 	}
 	for r, causes := range d.room {
@@ -237,7 +240,7 @@ func (c *Clerk) shareCores(rates *sums) (busy bool) {
 		for _, cores := range causes {
 			wanted += cores
 		}
-		taken := min(r.idle, wanted*(d.cores-d.unfit-d.capped)/placed) // the planner has only the front of the queue in hand
+		taken := min(r.idle, scale*wanted)
 		for k, cores := range causes {
 			rates.add(k, taken*cores/wanted)
 		}

@@ -45,7 +45,7 @@ func OfPeriod(r pebble.Reader, unlogged []*Entry, fromMs, toMs int64) (*api.Hour
 		p.shareTime(&seconds, step)
 	}
 	seconds.fit(h.GetTakenS())
-	h.Causes, h.LentCoreS, h.Regions = causes(&seconds, &all), all.total(lentCores), regions(&all)
+	h.Causes, h.LentCoreS, h.Regions = causes(&seconds, &all), all.total(lentCores), regions(parts, &all, step)
 	h.Sites = sites(parts, &all, step)
 	h.Limit, h.Bounds = limit(&seconds, h), bounds(parts, &all, h)
 	if least := h.GetBounds()[0].GetSeconds(); least > 0 {
@@ -174,7 +174,7 @@ func bounds(parts []sums, all *sums, h *api.Hours) []*api.Bound {
 	return list
 }
 
-func regions(all *sums) (list []*api.RegionHours) {
+func regions(parts []sums, all *sums, step float64) (list []*api.RegionHours) {
 	names := map[string]bool{}
 	for k := range all.rows {
 		names[k.place] = names[k.place] || k.kind == lentCores || k.kind == fetchedBytes
@@ -183,10 +183,24 @@ func regions(all *sums) (list []*api.RegionHours) {
 		if of := func(kind Kind) float64 { return all.rows[key{kind, name}] }; names[name] {
 			list = append(list, &api.RegionHours{
 				Name: name, FetchedBytes: of(fetchedBytes), LinkBytes: of(linkBytes), ServedBytes: of(servedBytes), LentCoreS: of(lentCores), RunningCoreS: of(Running),
+				BestServedBytesPerS: best(parts, key{servedBytes, name}) / step,
 			})
 		}
 	}
 	return list
+}
+
+// best is a row's highest mean for each column, over any tenth of them.
+func best(parts []sums, k key) (most float64) {
+	const window = columns / 10
+	sum := 0.0
+	for i := range parts {
+		if sum += parts[i].rows[k]; i >= window {
+			sum -= parts[i-window].rows[k]
+		}
+		most = max(most, sum/window)
+	}
+	return most
 }
 
 func sites(parts []sums, all *sums, step float64) (list []*api.SiteHours) {

@@ -245,13 +245,16 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 			if req.GetWithPieces() && err == nil {
 				err = addPieces(v, job)
 			}
+			if req.GetWithNeeds() && err == nil {
+				err = addNeeds(r, v, job)
+			}
 			if w := waits[v.ID]; job.GetState() == queue.Queued && w.Held {
 				job.State, job.Reason = queue.Held, w.Reason
 			} else if job.GetState() == queue.Queued {
 				job.Reason = w.Reason
 			}
 			if (req.GetState() == "" || req.GetState() == job.GetState()) && wanted.findsJob(req.GetTask(), job) {
-				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())+len(job.GetInputSizes())+len(job.GetSeeds())
+				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())+len(job.GetInputSizes())+len(job.GetInputFiles())+len(job.GetSeeds())
 			}
 			return true, err
 		})
