@@ -2012,6 +2012,7 @@ type JobsRequest struct {
 	// Words that must each be the job's number or state, or be in an input's path, its dataset, an argument or a label as NAME=VALUE.
 	// A search reads a bounded number of jobs, so a page may be short, or empty, before the last.
 	Search        string `protobuf:"bytes,20,opt,name=search,proto3" json:"search,omitempty"`
+	WithNeeds     bool   `protobuf:"varint,544,opt,name=with_needs,json=withNeeds,proto3" json:"with_needs,omitempty"`    // also say what each job asks of the grid
 	WithPieces    bool   `protobuf:"varint,150,opt,name=with_pieces,json=withPieces,proto3" json:"with_pieces,omitempty"` // also say where the finished steps of jobs that have not committed may lie
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2087,6 +2088,13 @@ func (x *JobsRequest) GetSearch() string {
 		return x.Search
 	}
 	return ""
+}
+
+func (x *JobsRequest) GetWithNeeds() bool {
+	if x != nil {
+		return x.WithNeeds
+	}
+	return false
 }
 
 func (x *JobsRequest) GetWithPieces() bool {
@@ -2198,7 +2206,10 @@ type Job struct {
 	InputSizes    []int64                `protobuf:"varint,151,rep,packed,name=input_sizes,json=inputSizes,proto3" json:"input_sizes,omitempty"`                                     // with_pieces
 	CountsIn      uint64                 `protobuf:"varint,152,opt,name=counts_in,json=countsIn,proto3" json:"counts_in,omitempty"`                                                  // with_pieces: the task or retry that has the job now
 	Seeds         []uint32               `protobuf:"varint,930,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`                                                                 // with inputs listed: each step's {seed}. With entries, those set aside for each input's ranges in turn.
-	LogsDue       bool                   `protobuf:"varint,935,opt,name=logs_due,json=logsDue,proto3" json:"logs_due,omitempty"`                                                     // it is cancelled, and its attempts may yet get the logs that it had saved
+	Needs         *Needs                 `protobuf:"bytes,544,opt,name=needs,proto3" json:"needs,omitempty"`                                                                         // this and the next two with_needs
+	Steps         uint32                 `protobuf:"varint,545,opt,name=steps,proto3" json:"steps,omitempty"`
+	InputFiles    []*File                `protobuf:"bytes,546,rep,name=input_files,json=inputFiles,proto3" json:"input_files,omitempty"` // only their ids, sizes and origins
+	LogsDue       bool                   `protobuf:"varint,935,opt,name=logs_due,json=logsDue,proto3" json:"logs_due,omitempty"`         // it is cancelled, and its attempts may yet get the logs that it had saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2341,6 +2352,27 @@ func (x *Job) GetCountsIn() uint64 {
 func (x *Job) GetSeeds() []uint32 {
 	if x != nil {
 		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Job) GetNeeds() *Needs {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *Job) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Job) GetInputFiles() []*File {
+	if x != nil {
+		return x.InputFiles
 	}
 	return nil
 }
@@ -5773,14 +5805,16 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x11ListTasksResponse\x12)\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x13.tess.v1.TaskStatusR\x05tasks\x12\x1f\n" +
 	"\vnext_before\x18\x02 \x01(\x04R\n" +
-	"nextBefore\"\xc2\x01\n" +
+	"nextBefore\"\xe2\x01\n" +
 	"\vJobsRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0ewithout_inputs\x18\x05 \x01(\bR\rwithoutInputs\x12\x16\n" +
-	"\x06search\x18\x14 \x01(\tR\x06search\x12 \n" +
+	"\x06search\x18\x14 \x01(\tR\x06search\x12\x1e\n" +
+	"\n" +
+	"with_needs\x18\xa0\x04 \x01(\bR\twithNeeds\x12 \n" +
 	"\vwith_pieces\x18\x96\x01 \x01(\bR\n" +
 	"withPieces\"\xcf\x03\n" +
 	"\fJobsResponse\x12 \n" +
@@ -5796,7 +5830,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x15SaveCapabilitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\x98\x05\n" +
+	"\x05_next\"\x87\x06\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -5815,7 +5849,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\vinput_sizes\x18\x97\x01 \x03(\x03R\n" +
 	"inputSizes\x12\x1c\n" +
 	"\tcounts_in\x18\x98\x01 \x01(\x04R\bcountsIn\x12\x15\n" +
-	"\x05seeds\x18\xa2\a \x03(\rR\x05seeds\x12\x1a\n" +
+	"\x05seeds\x18\xa2\a \x03(\rR\x05seeds\x12%\n" +
+	"\x05needs\x18\xa0\x04 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x12\x15\n" +
+	"\x05steps\x18\xa1\x04 \x01(\rR\x05steps\x12/\n" +
+	"\vinput_files\x18\xa2\x04 \x03(\v2\r.tess.v1.FileR\n" +
+	"inputFiles\x12\x1a\n" +
 	"\blogs_due\x18\xa7\a \x01(\bR\alogsDue\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6245,13 +6283,13 @@ var file_api_tasks_proto_goTypes = []any{
 	(*Directory)(nil),            // 93: tess.v1.Directory
 	(*DeliveryStatus)(nil),       // 94: tess.v1.DeliveryStatus
 	(*Expiry)(nil),               // 95: tess.v1.Expiry
-	(*AttemptID)(nil),            // 96: tess.v1.AttemptID
-	(*Part)(nil),                 // 97: tess.v1.Part
-	(Outcome)(0),                 // 98: tess.v1.Outcome
-	(*Usage)(nil),                // 99: tess.v1.Usage
-	(Cause)(0),                   // 100: tess.v1.Cause
-	(*TaskHours)(nil),            // 101: tess.v1.TaskHours
-	(*File)(nil),                 // 102: tess.v1.File
+	(*File)(nil),                 // 96: tess.v1.File
+	(*AttemptID)(nil),            // 97: tess.v1.AttemptID
+	(*Part)(nil),                 // 98: tess.v1.Part
+	(Outcome)(0),                 // 99: tess.v1.Outcome
+	(*Usage)(nil),                // 100: tess.v1.Usage
+	(Cause)(0),                   // 101: tess.v1.Cause
+	(*TaskHours)(nil),            // 102: tess.v1.TaskHours
 	(*Input)(nil),                // 103: tess.v1.Input
 	(*HoursRequest)(nil),         // 104: tess.v1.HoursRequest
 	(*Hours)(nil),                // 105: tess.v1.Hours
@@ -6302,113 +6340,115 @@ var file_api_tasks_proto_depIdxs = []int32{
 	33,  // 42: tess.v1.Job.skipped:type_name -> tess.v1.Omission
 	80,  // 43: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
 	25,  // 44: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	96,  // 45: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	97,  // 46: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	96,  // 47: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	98,  // 48: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	99,  // 49: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	89,  // 50: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	100, // 51: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	19,  // 52: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,   // 53: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	4,   // 54: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	91,  // 55: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	29,  // 56: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	32,  // 57: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	33,  // 58: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	31,  // 59: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	30,  // 60: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
-	101, // 61: tess.v1.WhyResponse.hours:type_name -> tess.v1.TaskHours
-	87,  // 62: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	4,   // 63: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	40,  // 64: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	43,  // 65: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	96,  // 66: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	102, // 67: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 68: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	102, // 69: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	81,  // 70: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	82,  // 71: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	102, // 72: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	102, // 73: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	102, // 74: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	45,  // 75: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	58,  // 76: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
-	45,  // 77: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	83,  // 78: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	102, // 79: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	103, // 80: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	93,  // 81: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	84,  // 82: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	96,  // 83: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	96,  // 84: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	67,  // 85: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	85,  // 86: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 87: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 88: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 89: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 90: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 91: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 92: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 93: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 94: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 95: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 96: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 97: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	34,  // 98: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	36,  // 99: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	38,  // 100: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	41,  // 101: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	104, // 102: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
-	44,  // 103: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	48,  // 104: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	46,  // 105: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	51,  // 106: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	49,  // 107: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	53,  // 108: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	55,  // 109: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	57,  // 110: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	47,  // 111: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	60,  // 112: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	62,  // 113: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	69,  // 114: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	66,  // 115: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	64,  // 116: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 117: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 118: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 119: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 120: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 121: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 122: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 123: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 124: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 125: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 126: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 127: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	35,  // 128: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	37,  // 129: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	39,  // 130: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	42,  // 131: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	105, // 132: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
-	45,  // 133: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	45,  // 134: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	56,  // 135: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	52,  // 136: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	50,  // 137: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	54,  // 138: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	56,  // 139: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	59,  // 140: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	45,  // 141: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	61,  // 142: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	63,  // 143: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	70,  // 144: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	68,  // 145: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	65,  // 146: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	117, // [117:147] is the sub-list for method output_type
-	87,  // [87:117] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	87,  // 45: tess.v1.Job.needs:type_name -> tess.v1.Needs
+	96,  // 46: tess.v1.Job.input_files:type_name -> tess.v1.File
+	97,  // 47: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	98,  // 48: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	97,  // 49: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	99,  // 50: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	100, // 51: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	89,  // 52: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	101, // 53: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	19,  // 54: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,   // 55: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	4,   // 56: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	91,  // 57: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	29,  // 58: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	32,  // 59: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	33,  // 60: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	31,  // 61: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	30,  // 62: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
+	102, // 63: tess.v1.WhyResponse.hours:type_name -> tess.v1.TaskHours
+	87,  // 64: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 65: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	40,  // 66: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	43,  // 67: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	97,  // 68: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	96,  // 69: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 70: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	96,  // 71: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	81,  // 72: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	82,  // 73: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	96,  // 74: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	96,  // 75: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	96,  // 76: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	45,  // 77: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	58,  // 78: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
+	45,  // 79: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	83,  // 80: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	96,  // 81: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	103, // 82: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	93,  // 83: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	84,  // 84: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	97,  // 85: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	97,  // 86: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	67,  // 87: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	85,  // 88: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 89: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 90: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 91: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 92: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 93: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 94: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 95: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 96: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 97: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 98: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 99: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	34,  // 100: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	36,  // 101: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	38,  // 102: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	41,  // 103: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	104, // 104: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
+	44,  // 105: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	48,  // 106: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	46,  // 107: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	51,  // 108: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	49,  // 109: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	53,  // 110: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	55,  // 111: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	57,  // 112: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	47,  // 113: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	60,  // 114: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	62,  // 115: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	69,  // 116: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	66,  // 117: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	64,  // 118: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 119: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 120: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 121: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 122: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 123: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 124: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 125: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 126: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 127: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 128: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 129: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	35,  // 130: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	37,  // 131: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	39,  // 132: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	42,  // 133: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	105, // 134: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
+	45,  // 135: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	45,  // 136: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	56,  // 137: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	52,  // 138: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	50,  // 139: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	54,  // 140: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	56,  // 141: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	59,  // 142: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	45,  // 143: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	61,  // 144: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	63,  // 145: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	70,  // 146: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	68,  // 147: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	65,  // 148: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	119, // [119:149] is the sub-list for method output_type
+	89,  // [89:119] is the sub-list for method input_type
+	89,  // [89:89] is the sub-list for extension type_name
+	89,  // [89:89] is the sub-list for extension extendee
+	0,   // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }

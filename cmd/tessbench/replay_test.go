@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/tess/internal/bench/bound"
 	"example.org/tess/internal/bench/check"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/replay"
@@ -23,7 +24,7 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 	binary, night, out := filepath.Join(dir, "tessbench"), filepath.Join(dir, "night"), filepath.Join(dir, "out")
 	build(t, binary)
 	run(t, binary, "generate", "night", "1", night, "--scale", "0.02", "--length", "0.12", "--regions", "2")
-	run(t, binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--deliver", "--limit", "400") // speed is not what is tested
+	run(t, binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--deliver", "--export", "--limit", "400") // speed is not what is tested
 	run(t, binary, "plot", out)
 
 	var report check.Report
@@ -37,11 +38,27 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 	if svg, _ := os.ReadFile(filepath.Join(out, "night.svg")); !strings.Contains(string(svg), "stalled on data") {
 		t.Error("no plot")
 	}
+	checkExport(t, night, filepath.Join(out, "exported"))
+	run(t, binary, "simulate", filepath.Join(out, "exported"), "--what-if", "regions.link=x2", "--seeds", "1,2")
 	processes, _ := filepath.Glob("/proc/[0-9]*/exe")
 	for _, exe := range processes {
 		if path, _ := os.Readlink(exe); strings.HasPrefix(path, dir) {
 			t.Errorf("%s was left running as %s", path, exe)
 		}
+	}
+}
+
+// checkExport compares what the grid remembers of a night with the scenario that it ran. A busy machine can only make jobs longer.
+func checkExport(t *testing.T, source, exported string) {
+	want, err := bound.Load(source)
+	got, err2 := bound.Load(exported)
+	if err := errors.Join(err, err2); err != nil {
+		t.Fatal(err)
+	}
+	w, g := want.Bounds, got.Bounds
+	if g.MustCommit != w.MustCommit || g.MustFail != w.MustFail || g.WorkSlotS < 0.9*w.WorkSlotS || g.ReadBytes < 0.8*w.ReadBytes || g.ReadBytes > 1.2*w.ReadBytes ||
+		got.Regions[0].LinkBytesPerS != want.Regions[0].LinkBytesPerS || got.Regions[0].CacheBytes() != want.Regions[0].CacheBytes() || len(got.Warm) == 0 {
+		t.Errorf("the export has %+v, %+v and %d warm files, and its source %+v and %+v", g, got.Regions, len(got.Warm), w, want.Regions)
 	}
 }
 

@@ -71,7 +71,8 @@ func TestASlowLinkIsNamedAfterwardsAndByTheNextLeader(t *testing.T) {
 	proxy, secret := web.Proxy(g.Admin)
 	server := httptest.NewServer(proxy)
 	defer server.Close()
-	resp := must(http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+secret+"report?from=1h", nil))))
+	resp, err := http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+secret+"report?from=1h", nil)))
+	must(0, err)
 	defer resp.Body.Close()
 	if page := string(must(io.ReadAll(resp.Body))); !strings.Contains(page, verdict) || !strings.Contains(page, `<path class="cause-link"`) {
 		t.Errorf("the page has:\n%s", page)

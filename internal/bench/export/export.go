@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -49,6 +50,7 @@ func ObservedS(dir string) (float64, error) {
 type exporter struct {
 	Night
 	hours *api.Hours
+	toMs  int64 // a little after the last work that the report saw, which is sampled
 
 	files   map[uint64]int              // positions in Files, by id
 	reads   map[string]map[int]*reading // by region and file
@@ -79,13 +81,14 @@ func From(ctx context.Context, c *client.Client, period *api.HoursRequest) (*Nig
 		Night: Night{Scenario: &scenario.Scenario{}, FromMs: h.GetFromMs()}, hours: h,
 		files: map[uint64]int{}, reads: map[string]map[int]*reading{}, largest: map[string]*scenario.Job{}, losses: map[[2]string]float64{},
 	}
+	e.toMs = min(h.GetToMs()+int64(1000*dir.GetLayout().GetSettings().GetLeaseS()), cmp.Or(period.GetToMs(), math.MaxInt64))
 	e.describeGrid(dir)
 	var tasks []*api.TaskStatus
 	for t, err := range c.ListTasks(ctx, true) {
 		if err != nil {
 			return nil, err
 		}
-		if t.GetRetryOf() == 0 && t.GetSubmittedMs() < h.GetToMs() && cmp.Or(t.GetEndedMs(), h.GetToMs()) > h.GetFromMs() {
+		if t.GetRetryOf() == 0 && t.GetSubmittedMs() < e.toMs && cmp.Or(t.GetEndedMs(), e.toMs) > h.GetFromMs() {
 			tasks = append(tasks, t)
 		}
 	}
@@ -98,7 +101,7 @@ func From(ctx context.Context, c *client.Client, period *api.HoursRequest) (*Nig
 		return nil, errors.New("no job is recorded as having ended in that period")
 	}
 	if e.leftOut > 0 {
-		e.note("%d jobs did not end in the period, or ended without running, and are left out", e.leftOut)
+		e.note("jobs that did not end in the period, or ended without running, are left out: %d", e.leftOut)
 	}
 	e.Version, e.LimitS, e.NoticeS = 2, 10*e.FinishS, e.CheckpointIntervalS/10
 	e.CheckpointBytes, e.OutputBytes = max(e.saves.bytes/max(e.saves.jobs, 1), 1), 1

@@ -63,7 +63,7 @@ func (e *exporter) describeJob(j *scenario.Job, job *api.Job, streams bool) bool
 	var computed, read, failed, failures float64
 	for _, a := range job.GetAttempts() {
 		u := a.GetUsage()
-		if endedMs = max(endedMs, a.GetEndedMs()); a.GetEndedMs() < e.FromMs || a.GetStartedMs() > e.hours.GetToMs() {
+		if endedMs = max(endedMs, a.GetEndedMs()); a.GetEndedMs() < e.FromMs || a.GetStartedMs() > e.toMs {
 			continue
 		}
 		ran := max(u.GetWallS()-u.GetStalledS(), 0)
@@ -92,7 +92,7 @@ func (e *exporter) describeJob(j *scenario.Job, job *api.Job, streams bool) bool
 	switch {
 	case endedMs != 0 && endedMs < e.FromMs:
 		return false
-	case endedMs > e.hours.GetToMs()+1000*int64(e.CheckpointIntervalS), job.GetState() != "committed" && (job.GetState() != "failed" || failures == 0), len(kept)+int(failures) == 0:
+	case endedMs > e.toMs, job.GetState() != "committed" && (job.GetState() != "failed" || failures == 0), len(kept)+int(failures) == 0:
 		e.leftOut++
 		return false
 	case job.GetState() == "failed":

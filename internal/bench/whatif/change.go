@@ -2,6 +2,7 @@
 package whatif
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -137,8 +138,8 @@ func changeRegion(s *scenario.Scenario, r *scenario.Region, what string, v value
 			size, err := units.ParseSize(text)
 			return float64(size), err
 		})
-		if c.Bytes = int64(bytes); err != nil {
-			return err
+		if c.Bytes = int64(bytes); err != nil || c.Bytes == 0 {
+			return cmp.Or(err, errors.New("a cache needs some room"))
 		}
 	}
 	return nil

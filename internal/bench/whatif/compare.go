@@ -87,7 +87,7 @@ func Compare(ctx context.Context, night func(seed uint64) (*scenario.Scenario, e
 					return err
 				}
 				s.Bounds = bound.Of(s)
-				bounds[c][i] = s.Bounds.FinishS
+				bounds[c][i], s.LimitS = s.Bounds.FinishS, max(s.LimitS, s.ScoredFromS+10*s.Bounds.FinishS)
 				runs[c][i], err = virtual.Run(ctx, s, o)
 				return err
 			})

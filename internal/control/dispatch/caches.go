@@ -32,6 +32,7 @@ type caches struct {
 	pins    *pins
 	byName  map[string]*cache
 	links   map[string]*linkUse // by region
+	cold    int64               // bytes that have come since the clerk's last look, and that no cache had
 }
 
 // A cache is what one cache has told this generation, and the orders that it has yet to confirm.
@@ -114,6 +115,7 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 	case !known || req.GetSeq() != c.seq+1:
 		return false
 	}
+	wasKnown := c.complete && !req.GetReset_()
 	c.seq, c.heard, c.complete = req.GetSeq(), cs.now, !req.GetPartial()
 	remains := make(map[uint64]schedule.Held, len(req.GetEvicting()))
 	for _, file := range req.GetEvicting() {
@@ -126,7 +128,7 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 		if _, evicting := remains[file]; evicting {
 			remains[file] = held
 		} else {
-			cs.sched.SetHeld(c.name, file, held)
+			cs.hold(c, file, held, wasKnown)
 		}
 	}
 	cs.sched.SetDelayed(c.name, req.GetDelayed())

@@ -8,6 +8,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/hours"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
 )
 
 // hoursLeases is how often the clerk's notes are logged while the grid has work, and so the most of them that a failover loses.
@@ -47,8 +48,19 @@ func (r *reconciler) clockOut(a *attempt, at *api.Attempt) {
 	r.hours.End(&a.stint, a.usage, at, steps, r.now)
 }
 
+// hold tells the scheduler what c has of a file. If that is news, and not part of a snapshot, it counts what is new to the whole grid.
+func (cs *caches) hold(c *cache, file uint64, held schedule.Held, news bool) {
+	if !news {
+		cs.sched.SetHeld(c.name, file, held)
+		return
+	}
+	before := cs.sched.MostHeld(file)
+	cs.sched.SetHeld(c.name, file, held)
+	cs.cold += max(cs.sched.MostHeld(file)-before, 0)
+}
+
 func (r *reconciler) sweepHours() {
-	scene := hours.Scene{Now: r.now, NowMs: r.Log.Now().UnixMilli(), Lease: r.lease()}
+	scene := hours.Scene{Now: r.now, NowMs: r.Log.Now().UnixMilli(), Lease: r.lease(), ColdBytes: float64(r.caches.cold)}
 	for name, s := range r.sites.byName {
 		if t := s.tally; t.cores > 0 {
 			scene.Sites = append(scene.Sites, hours.Site{
@@ -62,7 +74,6 @@ func (r *reconciler) sweepHours() {
 		was, is, sum := r.hours.counted[name], c.stats, moved[c.region]
 		if counted[name] = is; was != nil {
 			sum.Fetched += float64(max(fetched(is)-fetched(was), 0))
-			sum.FromOrigin += float64(max(is.GetOriginBytes()-was.GetOriginBytes(), 0))
 			sum.Served += float64(max(is.GetServedBytes()-was.GetServedBytes(), 0))
 			moved[c.region] = sum
 		}
@@ -72,7 +83,7 @@ func (r *reconciler) sweepHours() {
 		sum.Name, sum.CutOff = region.GetName(), contact != nil && contact.silent(r)
 		scene.Regions = append(scene.Regions, sum)
 	}
-	r.hours.counted = counted
+	r.hours.counted, r.caches.cold = counted, 0
 	r.hours.Look(scene)
 	r.logHours()
 }

@@ -89,6 +89,7 @@ type cacheScheduler interface {
 	Plan() (orders []schedule.Orders, more bool)
 	Unavailable(file uint64) []schedule.JobID
 
+	MostHeld(file uint64) int64
 	MustKeep(cache string, file uint64) bool
 	Warmth([]schedule.Input) map[string]int64
 	LinkRate(region string) float64

@@ -34,7 +34,7 @@ const (
 	idleSeconds
 	lentCores // core-seconds, by region; the rest are bytes, by region
 	fetchedBytes
-	originBytes
+	coldBytes // of the whole grid
 	linkBytes
 	servedBytes
 	siteCores // core-seconds, by site

@@ -13,6 +13,8 @@ type Scene struct {
 	Lease   float64
 	Sites   []Site
 	Regions []Region
+	// ColdBytes have been fetched since the last scene, when no region had them.
+	ColdBytes float64
 }
 
 // A Site has the cores that its pilots lend, and those that jobs hold.
@@ -25,9 +27,9 @@ type Site struct {
 
 // A Region has the bytes that its caches have moved since the last scene.
 type Region struct {
-	Name                        string
-	CutOff                      bool
-	Fetched, FromOrigin, Served float64
+	Name            string
+	CutOff          bool
+	Fetched, Served float64
 }
 
 const (
@@ -97,11 +99,11 @@ func (c *Clerk) survey(s Scene) (rates, bytes *sums) {
 			hour.add(key{shapePilots + Kind(i), at.Name}, n*(s.Now-c.looked))
 		}
 	}
+	bytes.add(key{kind: coldBytes}, s.ColdBytes)
 	seen := map[string]Region{}
 	for _, r := range s.Regions {
 		seen[r.Name] = r
 		bytes.add(key{fetchedBytes, r.Name}, r.Fetched)
-		bytes.add(key{originBytes, r.Name}, r.FromOrigin)
 		bytes.add(key{servedBytes, r.Name}, r.Served)
 	}
 	c.judgeLinks(s, seen)

@@ -47,7 +47,8 @@ func OfPeriod(r pebble.Reader, unlogged []*Entry, fromMs, toMs int64) (*api.Hour
 	seconds.fit(h.GetTakenS())
 	h.Causes, h.LentCoreS, h.Regions = causes(&seconds, &all), all.total(lentCores), regions(parts, &all, step)
 	h.Sites = sites(parts, &all, step)
-	h.Limit, h.Bounds = limit(&seconds, h), bounds(parts, &all, h)
+	h.Bounds = bounds(parts, &all, h)
+	h.Limit = limit(&seconds, h)
 	if least := h.GetBounds()[0].GetSeconds(); least > 0 {
 		h.OverBound = h.GetTakenS() / least
 	}
@@ -145,6 +146,9 @@ func limit(seconds *sums, h *api.Hours) *api.Spent {
 			}
 		}
 	}
+	if worst == Tail && h.GetBounds()[0].GetResource() == "cores" && seconds.total(Running) > seconds.total(Tail) { // every night has a tail
+		worst = Running
+	}
 	name, _, _, _ := worst.words()
 	l := &api.Spent{Cause: name, Seconds: seconds.total(worst)}
 	for k, s := range seconds.rows {
@@ -167,7 +171,7 @@ func bounds(parts []sums, all *sums, h *api.Hours) []*api.Bound {
 	}
 	list := []*api.Bound{
 		{Resource: "cores", Seconds: until(lentCores, all.total(Running)), Text: "the work that was kept, over the cores that were lent"},
-		{Resource: "links", Seconds: until(linkBytes, all.total(originBytes)), Text: "the bytes that came from origins, over all the links"},
+		{Resource: "links", Seconds: until(linkBytes, all.total(coldBytes)), Text: "the bytes that no region had, over all the links"},
 		{Resource: "job", Seconds: min(max(float64(all.jobMs-h.GetFromMs())/1000, 0), h.GetTakenS()), Text: "the last job to end, had each started when it was submitted"},
 	}
 	slices.SortStableFunc(list, func(a, b *api.Bound) int { return cmp.Compare(b.GetSeconds(), a.GetSeconds()) })

@@ -72,18 +72,28 @@ func (s *Scheduler) holdup(j *state.Job, r *state.Region, pick int) Holdup {
 		switch {
 		case p.Free.Cores == 0 || !j.Need.Within(p.Free.Resources) || !j.Need.Fits(g.Vacant(p)):
 			continue
+		case spot.Choked || !j.Need.Band.Within(g.WritingBand(p)): // and so its inputs are not sent for
+			return NoWayOut
+		case !j.Need.Band.Within(g.ReadBand(r, p.Machine.Site)):
+			return NoReading
 		case spot.Absent > 0 && j.Streamed != r && (spot.Overflows || spot.Barred || j.Deferred):
 			return NoCacheRoom
 		case spot.Absent > 0 && j.Streamed != r:
 			return NoData
-		case !j.Need.Band.Within(g.ReadBand(r, p.Machine.Site)):
-			return NoReading
-		case spot.Choked || !j.Need.Band.Within(g.PilotBand(p)):
-			return NoWayOut
 		}
 		return NotChosen
 	}
 	return NoSlot
+}
+
+// MostHeld returns the most that any one cache holds of a file which a job has named.
+func (s *Scheduler) MostHeld(file uint64) (bytes int64) {
+	if f := s.state.Files[file]; f != nil {
+		for i := range f.Held {
+			bytes = max(bytes, f.Held[i].Bytes(f))
+		}
+	}
+	return bytes
 }
 
 // An Inflow is how data is entering a region.
