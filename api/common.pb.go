@@ -205,7 +205,7 @@ func (x Claims_Holder) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Claims_Holder.Descriptor instead.
 func (Claims_Holder) EnumDescriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_common_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Resources is what a job needs or a machine has.
@@ -885,6 +885,7 @@ type Program struct {
 	CutsStretches   bool                   `protobuf:"varint,153,opt,name=cuts_stretches,json=cutsStretches,proto3" json:"cuts_stretches,omitempty"`       // entries_per_step cuts each of those by itself; the leader sets it
 	SeedsPerFile    uint32                 `protobuf:"varint,930,opt,name=seeds_per_file,json=seedsPerFile,proto3" json:"seeds_per_file,omitempty"`        // with entries and {seed}: the most ranges of a file. The leader sets a default.
 	AutoSave        bool                   `protobuf:"varint,940,opt,name=auto_save,json=autoSave,proto3" json:"auto_save,omitempty"`                      // the pilot saves the program's processes and files as they run, and resumes them
+	Warm            *Warm                  `protobuf:"bytes,1730,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1108,6 +1109,76 @@ func (x *Program) GetAutoSave() bool {
 	return false
 }
 
+func (x *Program) GetWarm() *Warm {
+	if x != nil {
+		return x.Warm
+	}
+	return nil
+}
+
+// Warm spares a user's short tasks their starts. It is only a hint: any pilot may run the commands themselves.
+type Warm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command of a process that forks the task's programs, and later those of the user's other tasks. See package stayup.
+	Starter []string `protobuf:"bytes,1,rep,name=starter,proto3" json:"starter,omitempty"`
+	// So many of the slots that its jobs leave are held for the user's next such task, each for up to hold_s, and so are their starters.
+	HoldSlots     uint32  `protobuf:"varint,2,opt,name=hold_slots,json=holdSlots,proto3" json:"hold_slots,omitempty"`
+	HoldS         float64 `protobuf:"fixed64,3,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warm) Reset() {
+	*x = Warm{}
+	mi := &file_api_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warm) ProtoMessage() {}
+
+func (x *Warm) ProtoReflect() protoreflect.Message {
+	mi := &file_api_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warm.ProtoReflect.Descriptor instead.
+func (*Warm) Descriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Warm) GetStarter() []string {
+	if x != nil {
+		return x.Starter
+	}
+	return nil
+}
+
+func (x *Warm) GetHoldSlots() uint32 {
+	if x != nil {
+		return x.HoldSlots
+	}
+	return 0
+}
+
+func (x *Warm) GetHoldS() float64 {
+	if x != nil {
+		return x.HoldS
+	}
+	return 0
+}
+
 // Claims is the signed content of every token.
 type Claims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1144,7 +1215,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_api_common_proto_msgTypes[9]
+	mi := &file_api_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1227,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[9]
+	mi := &file_api_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1240,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{9}
+	return file_api_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Claims) GetRole() Role {
@@ -1374,7 +1445,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_api_common_proto_msgTypes[10]
+	mi := &file_api_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1457,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[10]
+	mi := &file_api_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1470,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{10}
+	return file_api_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Proof) GetKeyId() uint32 {
@@ -1441,7 +1512,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_api_common_proto_msgTypes[11]
+	mi := &file_api_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1524,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[11]
+	mi := &file_api_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1537,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{11}
+	return file_api_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Admission) GetShares() []uint64 {
@@ -1496,7 +1567,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_api_common_proto_msgTypes[12]
+	mi := &file_api_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1579,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[12]
+	mi := &file_api_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1592,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{12}
+	return file_api_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mark) GetGroup() uint64 {
@@ -1564,7 +1635,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_common_proto_msgTypes[13]
+	mi := &file_api_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1647,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[13]
+	mi := &file_api_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1660,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{13}
+	return file_api_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetNewest() *Mark {
@@ -1624,7 +1695,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_api_common_proto_msgTypes[14]
+	mi := &file_api_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1707,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_common_proto_msgTypes[14]
+	mi := &file_api_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1720,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{14}
+	return file_api_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Selection) GetTree() string {
@@ -1740,7 +1811,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\x9f\a\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\xc3\a\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1775,10 +1846,16 @@ const file_api_common_proto_rawDesc = "" +
 	"\x10sample_stretches\x18\x98\x01 \x01(\rR\x0fsampleStretches\x12&\n" +
 	"\x0ecuts_stretches\x18\x99\x01 \x01(\bR\rcutsStretches\x12%\n" +
 	"\x0eseeds_per_file\x18\xa2\a \x01(\rR\fseedsPerFile\x12\x1c\n" +
-	"\tauto_save\x18\xac\a \x01(\bR\bautoSave\x1a6\n" +
+	"\tauto_save\x18\xac\a \x01(\bR\bautoSave\x12\"\n" +
+	"\x04warm\x18\xc2\r \x01(\v2\r.tess.v1.WarmR\x04warm\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
+	"\x04Warm\x12\x18\n" +
+	"\astarter\x18\x01 \x03(\tR\astarter\x12\x1d\n" +
+	"\n" +
+	"hold_slots\x18\x02 \x01(\rR\tholdSlots\x12\x15\n" +
+	"\x06hold_s\x18\x03 \x01(\x01R\x05holdS\"\xa2\a\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1880,7 +1957,7 @@ func file_api_common_proto_rawDescGZIP() []byte {
 }
 
 var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_common_proto_goTypes = []any{
 	(StreamAs)(0),      // 0: tess.v1.StreamAs
 	(Role)(0),          // 1: tess.v1.Role
@@ -1894,37 +1971,39 @@ var file_api_common_proto_goTypes = []any{
 	(*Member)(nil),     // 9: tess.v1.Member
 	(*Stored)(nil),     // 10: tess.v1.Stored
 	(*Program)(nil),    // 11: tess.v1.Program
-	(*Claims)(nil),     // 12: tess.v1.Claims
-	(*Proof)(nil),      // 13: tess.v1.Proof
-	(*Admission)(nil),  // 14: tess.v1.Admission
-	(*Mark)(nil),       // 15: tess.v1.Mark
-	(*History)(nil),    // 16: tess.v1.History
-	(*Selection)(nil),  // 17: tess.v1.Selection
-	nil,                // 18: tess.v1.File.StampsEntry
-	nil,                // 19: tess.v1.File.PathsAtEntry
-	nil,                // 20: tess.v1.Program.EnvEntry
+	(*Warm)(nil),       // 12: tess.v1.Warm
+	(*Claims)(nil),     // 13: tess.v1.Claims
+	(*Proof)(nil),      // 14: tess.v1.Proof
+	(*Admission)(nil),  // 15: tess.v1.Admission
+	(*Mark)(nil),       // 16: tess.v1.Mark
+	(*History)(nil),    // 17: tess.v1.History
+	(*Selection)(nil),  // 18: tess.v1.Selection
+	nil,                // 19: tess.v1.File.StampsEntry
+	nil,                // 20: tess.v1.File.PathsAtEntry
+	nil,                // 21: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
 	3,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	18, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
-	19, // 2: tess.v1.File.paths_at:type_name -> tess.v1.File.PathsAtEntry
+	19, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	20, // 2: tess.v1.File.paths_at:type_name -> tess.v1.File.PathsAtEntry
 	6,  // 3: tess.v1.Input.file:type_name -> tess.v1.File
 	7,  // 4: tess.v1.Input.packs:type_name -> tess.v1.Input
 	9,  // 5: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	20, // 6: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	21, // 6: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
 	0,  // 7: tess.v1.Program.stream_as:type_name -> tess.v1.StreamAs
-	1,  // 8: tess.v1.Claims.role:type_name -> tess.v1.Role
-	2,  // 9: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
-	15, // 10: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
-	14, // 11: tess.v1.Claims.admissions:type_name -> tess.v1.Admission
-	5,  // 12: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	13, // 13: tess.v1.Claims.proof:type_name -> tess.v1.Proof
-	15, // 14: tess.v1.History.newest:type_name -> tess.v1.Mark
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 8: tess.v1.Program.warm:type_name -> tess.v1.Warm
+	1,  // 9: tess.v1.Claims.role:type_name -> tess.v1.Role
+	2,  // 10: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
+	16, // 11: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
+	15, // 12: tess.v1.Claims.admissions:type_name -> tess.v1.Admission
+	5,  // 13: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	14, // 14: tess.v1.Claims.proof:type_name -> tess.v1.Proof
+	16, // 15: tess.v1.History.newest:type_name -> tess.v1.Mark
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1939,7 +2018,7 @@ func file_api_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -67,6 +67,9 @@ type taskOptions struct {
 	Sample       string         `yaml:"sample"`
 	Preview      bool           `yaml:"preview"`
 	StayUp       bool           `yaml:"stay-up"`
+	Starter      words          `yaml:"starter"`
+	HoldSlots    uint32         `yaml:"hold-slots"`
+	HoldFor      units.Duration `yaml:"hold-for"`
 	Merge        words          `yaml:"merge"`
 	KeepSteps    bool           `yaml:"keep-steps"`
 	Checkpoint   string         `yaml:"checkpoint"`
@@ -149,6 +152,9 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, evenly spread (default all)")
 	f.BoolVar(&o.Preview, "preview", false, "with --entries, begin with short ranges, spread over the datasets and files, so that tess partial soon has a fair picture")
 	f.BoolVar(&o.StayUp, "stay-up", false, "start the program once, and let it ask for one step after another, as tess.steps() does in Python")
+	f.Var(&o.Starter, "starter", "have this `CMD` fork the programs, so that its imports are done once; the Python package sets it")
+	f.Uint32Var(&o.HoldSlots, "hold-slots", 0, fmt.Sprintf("hold up to `N` of the slots that its jobs leave, at most %d, for your next task with this flag; they count against your share (default none)", api.MostHeldSlots))
+	f.Var(&o.HoldFor, "hold-for", "give a held slot back once it has been idle for this `TIME`, of at most 1h (default 0, which gives back those that you hold)")
 	f.Var(&o.Merge, "merge", "join the steps' outputs with this `CMD`, run once for each output, with {output} and {parts}")
 	f.BoolVar(&o.KeepSteps, "keep-steps", false, "keep each step's outputs in step-K/ instead of merging them")
 	f.StringVar(&o.Checkpoint, "checkpoint", "", "on SIGTERM the program saves its state at this `PATH` and exits 85, and is started again")
@@ -219,6 +225,9 @@ func (o *taskOptions) submission() (client.Submission, error) {
 			Entries: o.Entries, EntriesPerStep: o.PerStep, SeedsPerFile: o.SeedsPerFile, StayUp: o.StayUp, Sample: sample, Preview: o.Preview, WholeReads: o.WholeReads,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"), AutoSave: o.AutoSave,
 		},
+	}
+	if len(o.Starter) > 0 || o.HoldSlots > 0 || o.HoldFor > 0 {
+		spec.Program.Warm = &api.Warm{Starter: o.Starter, HoldSlots: o.HoldSlots, HoldS: o.HoldFor.Std().Seconds()}
 	}
 	spec.Program.SetStreaming(api.StreamAs(o.Stream))
 	spec.Program.Columns, spec.Program.AlsoRead = o.Columns.names(), o.AlsoRead.names()

@@ -124,7 +124,7 @@ func checkProgram(p *api.Program) error {
 	switch {
 	case len(p.GetCommand()) == 0 || p.GetCommand()[0] == "":
 		return invalid("the task has no command: put it after --")
-	case uses(p.GetCommand(), "\x00") || uses(p.GetMerge(), "\x00"):
+	case uses(p.GetCommand(), "\x00") || uses(p.GetMerge(), "\x00") || uses(p.GetWarm().GetStarter(), "\x00"):
 		return invalid("the command has a zero byte")
 	case api.StreamAs_name[int32(p.GetStreamAs())] == "":
 		return invalid("this grid does not know that form of --stream")
@@ -140,6 +140,12 @@ func checkProgram(p *api.Program) error {
 		return invalid("--merge has nothing to merge: name the files with --output")
 	case p.GetDiscardFiles() && len(p.GetOutputs()) > 0:
 		return invalid("--discard-files and --output exclude each other: only the files that --output names are kept")
+	case p.GetWarm().GetHoldSlots() > api.MostHeldSlots:
+		return invalid("%d slots are to be held, and the limit is %d", p.GetWarm().GetHoldSlots(), api.MostHeldSlots)
+	case !isTime(p.GetWarm().GetHoldS()) || p.GetWarm().GetHoldS() > api.LongestHold.Seconds():
+		return invalid("a slot can be held for at most %s", units.Duration(api.LongestHold).Human())
+	case p.GetWarm().GetHoldS() > 0 && p.GetWarm().GetHoldSlots() == 0:
+		return invalid("--hold-for needs --hold-slots")
 	case !isTime(p.GetSaveEveryS()):
 		return invalid("--save-every is not a time")
 	case !slices.Contains([]string{"", "HUP", "INT", "USR1", "USR2"}, p.GetSaveSignal()):

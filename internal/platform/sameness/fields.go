@@ -49,7 +49,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 		always: "command env outputs stream stream_as slices checkpoint image_path save_signal result entries entries_per_step also_read strict_inputs " +
 			"discard_files stay_up whole_reads sample sample_stretches cuts_stretches seeds_per_file auto_save",
 		join:    "merge keep_steps",
-		ignored: "save_every_s columns preview", // without entries_per_step, any ranges that cover a file are as good as any others
+		ignored: "save_every_s columns preview warm", // without entries_per_step, any ranges that cover a file are as good as any others
 	},
 	"Needs":     {always: "resources tags", ignored: "time_s estimate_s"},
 	"Resources": {always: "cores gpus", held: "memory_bytes", ignored: "disk_bytes"},

@@ -79,7 +79,8 @@ type Attempt struct {
 	counted  plan.Counted
 	friends  friendships
 	views    views
-	resident *stayup.Resident // the program, if it stays up and has been started
+	resident *stayup.Resident // the program if it stays up, or its starter, once that has been started
+	memory   int64            // that it counts for in the runner's
 
 	probation *probation // of the last run
 

@@ -125,7 +125,7 @@ func (a *Attempt) runEntries(ctx context.Context, step, end int) ([]outputs.File
 		return a.runStep(ctx, step, end)
 	}
 	first, last := a.counted.Between(step, end)
-	run, start := entries.Run{Entries: last - first, Warming: a.plan.StaysUp() && !a.resident.Up()}, time.Now()
+	run, start := entries.Run{Entries: last - first, Warming: a.plan.StaysUp() && !a.resident.Serves()}, time.Now()
 	files, err := a.runStep(ctx, step, end)
 	if err != nil {
 		return nil, fmt.Errorf("entries %d to %d: %w", first, last, err)

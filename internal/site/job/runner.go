@@ -10,6 +10,7 @@ package job
 import (
 	"cmp"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -83,6 +84,7 @@ type Runner struct {
 	sizers    plan.Sizers
 	boxes     *workdir.Boxes
 	parking   stayup.Parking
+	memory    atomic.Int64 // of the attempts that have a sandbox
 }
 
 // NewRunner prepares cfg.Dir.

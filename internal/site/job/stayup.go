@@ -34,7 +34,7 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outpu
 		return nil, fault.Blame("a program that stays up cannot be given a file with a line break in its name, except with --stream")
 	}
 
-	fresh := !a.resident.Up()
+	fresh := !a.resident.Up() // or it may leave, as a starter too may
 	if err = a.serve(ctx, step, line); errors.Is(err, stayup.ErrLeft) && !fresh {
 		err = a.serve(ctx, step, line)
 	}
@@ -64,10 +64,8 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outpu
 // serve gives a step to the program, which it starts in a clean directory if it is not up.
 func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 	var args []string
-	if !a.resident.Up() {
-		a.resident.Stop()
-		a.resident = nil
-		a.inputs.End()
+	if !a.resident.Serves() {
+		a.retire()
 		var err error
 		if args, err = a.plan.ResidentCommand(step, a.inputs.Name); err != nil {
 			return err
@@ -77,10 +75,10 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 		}
 	}
 	started := a.startsAgain()
-	end, err := a.runWith(ctx, args, 0, func(ctx context.Context, cmd sandbox.Command) (_ sandbox.Result, err error) {
-		if a.resident == nil {
+	end, err := a.runWith(ctx, args, 0, func(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
+		if args != nil {
 			cmd.Env = plan.ForResident(a.env)
-			if a.resident, err = stayup.Start(a.box, cmd, a.plan.Changing(), a.setup.inImage); err != nil {
+			if err := a.startResident(cmd); err != nil {
 				return sandbox.Result{}, err
 			}
 		}
@@ -92,10 +90,30 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 	return end.failure()
 }
 
+// retire comes before a program is started. It leaves the attempt an idle starter, or no resident.
+func (a *Attempt) retire() {
+	if a.resident.Retire(); !a.resident.Up() {
+		a.resident = nil
+	}
+	a.inputs.End()
+}
+
+// startResident starts the program that stays up, or has it forked before its first step.
+func (a *Attempt) startResident(cmd sandbox.Command) (err error) {
+	if a.forks() {
+		if err = a.needStarter(cmd); err == nil {
+			a.resident.Fork(a.residentKey(), orderFor(cmd), a.plan.Changing())
+		}
+	} else if a.resident, err = stayup.Start(a.box, cmd, a.plan.Changing(), a.setup.inImage); err == nil {
+		a.resident.Program = a.residentKey()
+	}
+	return err
+}
+
 // startsAgain keeps the time up to the call of started from counting against --time, if the program is only started because the job
 // was cut. A start that outlasts the whole limit counts from there on.
 func (a *Attempt) startsAgain() (started func()) {
-	if a.progress.First == 0 || a.resident != nil || a.freeUntil.Load() != nil || len(a.progress.Done) > 0 {
+	if a.progress.First == 0 || a.resident.Serves() || a.freeUntil.Load() != nil || len(a.progress.Done) > 0 {
 		return func() {}
 	}
 	latest := time.Now().Add(api.Duration(a.b.GetNeeds().GetTimeS()))
@@ -122,17 +140,34 @@ func (a *Attempt) residentKey() string {
 
 // acquire gets the attempt a sandbox: that of a waiting resident of its own kind, or else an empty one.
 func (a *Attempt) acquire() (err error) {
+	parking := &a.runner.parking
+	a.memory = a.b.GetNeeds().GetResources().GetMemoryBytes()
+	a.runner.memory.Add(a.memory)
+	var p *stayup.Parked
 	if a.plan.StaysUp() {
 		key := a.residentKey()
-		if p := a.runner.parking.Take(func(p *stayup.Parked) bool { return p.Key == key }); p != nil {
-			a.resident, a.box = p.Resident, p.Box
-			p.Held.Release()
-			return nil
-		}
+		p = parking.Take(func(p *stayup.Parked) bool { return p.Program == key })
+	}
+	if p == nil && a.forks() {
+		p = a.takeStarter()
+	}
+	if p != nil {
+		a.resident, a.box = p.Resident, p.Box
+		p.Held.Release()
+		return nil
 	}
 	// The attempt may have been given the memory that a resident holds. A merge is brief, and its task may go on.
-	if p := a.runner.parking.Take(func(p *stayup.Parked) bool { return !a.plan.Gathers() || p.Task != a.b.GetId().GetTask() }); p != nil {
-		a.runner.parking.End(p)
+	// That of a held slot is another's only if the machine's does not do for both.
+	if p := parking.Take(func(p *stayup.Parked) bool {
+		return p.Hold == 0 && (!a.plan.Gathers() || p.Task != a.b.GetId().GetTask())
+	}); p != nil {
+		parking.End(p)
+	}
+	for a.runner.memory.Load()+parking.Memory() > a.runner.cfg.MemoryBytes {
+		if p = parking.Take(func(p *stayup.Parked) bool { return p.Hold > 0 }); p == nil {
+			break
+		}
+		parking.End(p)
 	}
 	a.box, err = a.setup.buildBox(a.setup.tenant)
 	return err
@@ -140,7 +175,7 @@ func (a *Attempt) acquire() (err error) {
 
 // setAside leaves the attempt's resident, if it has one, in its sandbox, and gets another sandbox for a merge.
 func (a *Attempt) setAside() (err error) {
-	if !a.resident.Up() {
+	if !a.resident.Up() || a.forks() {
 		return nil
 	}
 	a.box, err = a.setup.buildBox(a.setup.tenant)
@@ -150,12 +185,16 @@ func (a *Attempt) setAside() (err error) {
 // park keeps the attempt's resident for the next attempt, with its sandbox and its software, or else ends it.
 // The inputs must have been closed.
 func (a *Attempt) park() {
+	a.runner.memory.Add(-a.memory)
 	r := a.resident
 	if r == nil {
 		return
 	}
 	r.RunUntil(time.Time{})
-	p := &stayup.Parked{Resident: r, Key: a.residentKey(), Task: a.b.GetId().GetTask(), Held: a.setup.held}
+	p := &stayup.Parked{Resident: r, Task: a.b.GetId().GetTask(), Memory: a.memory, Held: a.setup.held}
+	if a.forks() {
+		p.Key, p.Hold = a.starterKey(), api.Duration(a.b.GetProgram().GetWarm().GetHoldS())
+	}
 	a.setup.held = nil
 	if a.box == r.Box {
 		a.box = nil

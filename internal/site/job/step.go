@@ -51,6 +51,9 @@ func (a *Attempt) stepCommand(step, end int) ([]string, error) {
 
 // runOnce runs a program that does not save, in a clean directory. A merge names its result.
 func (a *Attempt) runOnce(ctx context.Context, args []string, result string) error {
+	if a.forks() {
+		return a.runForked(ctx, args, result)
+	}
 	if err := a.makeWay(result); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err
 	w = &watch{a: a, record: record, signal: syscall.SIGTERM, fatal: trace.Signalled, steering: make(chan sandbox.Steer), done: make(chan struct{})}
 	w.began, w.nextMeasure = time.Now(), time.Now().Add(time.Second/2)
 	w.pace = a.pace.Start(interval, a.progress.Position, a.meter.Stalled(), w.facts())
-	if a.b.GetProgram().GetStayUp() {
+	if a.resident.Up() {
 		w.cpuBefore, _ = a.box.Usage()
 	}
 	if a.imaging != nil {

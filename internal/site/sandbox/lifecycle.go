@@ -50,6 +50,7 @@ type Sandbox struct {
 	alarms     alarms
 	outlets    atomic.Pointer[[]*outputCopier] // of the last run
 	contained  atomic.Bool                     // likewise; see Command
+	running    atomic.Bool
 	ready      bool
 	broken     bool
 	stuck      bool // a process of its own has outlasted SIGKILL
@@ -101,17 +102,22 @@ func (c *Sandbox) Give(path string) error {
 // ClearWork empties the directory in which programs start.
 func (c *Sandbox) ClearWork() error { return emptyDir(c.Work(), nil) }
 
-// Clear empties every directory that programs can write to.
+// Clear empties every directory that programs can write to. A program that runs on keeps its ledger.
 func (c *Sandbox) Clear() error {
 	if !c.dirty {
 		return c.ClearWork()
 	}
+	keep, running := c.keep, c.running.Load()
+	if running {
+		keep = map[string]bool{c.dir + "/tmp" + ledgerName: true}
+		maps.Copy(keep, c.keep)
+	}
 	for _, dir := range c.scratch {
-		if err := errors.Join(reopen(dir), emptyDir(dir, c.keep)); err != nil {
+		if err := errors.Join(reopen(dir), emptyDir(dir, keep)); err != nil {
 			return err
 		}
 	}
-	c.dirty = false
+	c.dirty = running
 	return nil
 }
 

@@ -18,6 +18,8 @@ import (
 // looked up, in the form that package trace gives. It becomes empty if the program is not traced.
 const ledgerVariable = "TESS_LEDGER"
 
+const ledgerName = "/.tess-ledger"
+
 // withLedger returns the environment with that variable filled in, and the file's name if one is wanted.
 func withLedger(env []string, dir string, traced bool) (_ []string, ledger string) {
 	for i, setting := range env {
@@ -25,7 +27,7 @@ func withLedger(env []string, dir string, traced bool) (_ []string, ledger strin
 			continue
 		}
 		if traced {
-			ledger = dir + "/.tess-ledger"
+			ledger = dir + ledgerName
 		}
 		env = slices.Clone(env)
 		env[i] = strings.TrimSuffix(setting, "1") + ledger

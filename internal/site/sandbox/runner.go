@@ -30,6 +30,8 @@ type supervised struct{ *Sandbox }
 // Run runs cmd, as a Runner does.
 func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
+	c.running.Store(true)
+	defer c.running.Store(false)
 	return c.Runner.Run(ctx, cmd)
 }
 

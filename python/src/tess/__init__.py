@@ -19,8 +19,9 @@ from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
 if TYPE_CHECKING:
     from tess.executor import Executor
     from tess.mapping import MapTask, Partial, map
+    from tess.pool import Pool
 
-_LATE = {"Executor": "executor", "MapTask": "mapping", "Partial": "mapping", "map": "mapping"}
+_LATE = {"Executor": "executor", "MapTask": "mapping", "Partial": "mapping", "map": "mapping", "Pool": "pool"}
 
 
 def __getattr__(name: str) -> object:
@@ -32,4 +33,4 @@ def __getattr__(name: str) -> object:
 
 __all__ = ["Chunk", "Concat", "Error", "Executor", "MapTask", "Max", "Min", "Options", "Partial", "Same", "Sum", "Task"]
 __all__ += ["TaskFailed", "Unavailable", "Unchecked", "UsageError", "get", "map", "merge", "plain", "steps", "submit"]
-__all__ += ["tasks", "wait"]
+__all__ += ["Pool", "tasks", "wait"]

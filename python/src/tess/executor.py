@@ -6,6 +6,7 @@ import inspect
 import itertools
 import json
 import os
+import sys
 import tempfile
 import threading
 import time
@@ -20,7 +21,7 @@ from tess import batches, checking, generators, ledger, parcel, results
 from tess.command import Background, Error, Refusal, Unavailable, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.snapshots import Snapshot
-from tess.task import Needs, Task, TaskFailed, flags
+from tess.task import Holding, Task, TaskFailed, flags
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -61,6 +62,8 @@ class _Waiting(NamedTuple):
     classes: dict[str, type]
     variables: dict[str, bool]
     inputs: Sequence[str]
+    wanted: set[str]  # this and the next are as from parcel.early
+    barred: set[str]
 
     def value(self, output: bytes, job: str) -> Any:
         """Return what the call returned, or raise what it raised."""
@@ -139,6 +142,8 @@ class _Batch(Background):
 
     def _submit(self, folder: Path, numbers: list[int]) -> Task:
         members = {f"{parcel.FUNCTIONS} {job}": self._members[number] for job, number in enumerate(numbers)}
+        calls = [self.waiting[number] for number in numbers]
+        members |= parcel.imports((n for c in calls for n in c.wanted), (n for c in calls for n in c.barred))
         (folder / parcel.NAME).write_bytes(parcel.application(members | {"prelude": self._prelude}))
         task: dict[str, object] = {"count": len(numbers)}
         command, send = [self._python, parcel.NAME, "call", "{job}", RESULT], self._files.paths if self._files else []
@@ -147,6 +152,7 @@ class _Batch(Background):
             command.append("{inputs}")
         (file := folder / "task.yaml").write_text(json.dumps(task | {"command": command}, ensure_ascii=False), "utf-8")
         ours = {"file": file, "send": [folder / parcel.NAME, *send], "output": RESULT, "no_hold": True}
+        ours["starter"] = parcel.starter(self._python)
         has_length = any(
             option.startswith(("--time=", "--estimate=")) for option in self._options
         )  # or it always warns
@@ -198,7 +204,7 @@ class Executor(concurrent.futures.Executor):
     """Runs each call as a job. A function is sent as `tess.map` sends it, with its values and files as at `submit`.
 
     Args:
-        software, python: As for `tess.map`.
+        software, python, imports: As for `tess.map`.
         setup: Runs in each job before the call. It makes packages' settings, and what cannot be sent.
         check: Repeat each function's first call in a fork of this process, as `tess.map` repeats some ranges.
         needs: Those options of `submit` that say what a job needs, such as `memory`, `cores` and `send`.
@@ -211,13 +217,15 @@ class Executor(concurrent.futures.Executor):
         setup: Callable[[], object] | None = None,
         check: bool | float = True,
         python: str | None = None,
-        **needs: Unpack[Needs],
+        imports: str | Sequence[str] = (),
+        **needs: Unpack[Holding],
     ) -> None:
-        if refused := sorted(needs.keys() & {"key", "deliver", "drop_copies"} | needs.keys() - Needs.__optional_keys__):
+        if refused := sorted(needs.keys() - (Holding.__optional_keys__ - {"key", "deliver", "drop_copies"})):
             raise UsageError(f"an Executor does not take {', '.join(refused)}")
         self._send = list(map(os.path.abspath, parcel.paths(needs.pop("send", []))))
         self._python, self._env = parcel.interpreter(python, software, needs), needs.get("env") or {}
         self._options = list(flags({"name": "calls from Python", **needs, "software": software} | parcel.traced(needs)))
+        self._imports = {"numpy.random", *parcel.paths(imports)} if "numpy" in sys.modules else {*parcel.paths(imports)}
         self._check = checking.seconds_of(check) and check
         self._setup, self._lock, self._is_shut = setup, threading.Lock(), False
         self._batches: list[_Batch] = []
@@ -245,7 +253,8 @@ class Executor(concurrent.futures.Executor):
             is_first = bool(self._check) and code not in self._functions and has_room
             work = parcel.Work(fn, self._setup, is_first, given=generators.give_away(fn))
             sent, members = parcel.pickled(work, self._send)
-            waiting = _Waiting(_Future(), sent.classes, sent.variables, inputs)
+            wanted, barred = parcel.early(sent)
+            waiting = _Waiting(_Future(), sent.classes, sent.variables, inputs, wanted | self._imports, barred)
             try:
                 self._note_files()
             except (Error, OSError) as error:

@@ -25,8 +25,9 @@ from typing import TypeAlias
 
 from tess.protocol import STEP, steps_while
 
-# Slow to import, and known to keep nothing from then that should differ between runs, but for what _renew draws again.
+# Slow to import, and known to keep nothing from then that should differ between runs, but for what renew draws again.
 SHAREABLE = {"ROOT", "awkward", "boost_histogram", "hist", "numba", "numpy", "pandas", "scipy", "uproot", "vector"}
+SHAREABLE |= {"iminuit", "pyhf"}
 PR_SET_CHILD_SUBREAPER = 36
 TEMPORARY = ["/tmp", "/var/tmp", "/dev/shm"]
 
@@ -62,12 +63,13 @@ def run_steps() -> None:
         if child == 0:
             loop.close()
             return _become(script, source)
-        _end_like(child)
+        if code := os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]):
+            end_with(code)
         left = _files(folders)
         locked = any(stat.S_ISDIR(left[path][1]) and ~left[path][1] & 0o700 for path in left.keys() - given.keys())
         spent = reads == stat.S_IFIFO
         changed = not given.items() <= left.items() or (undated and _hashes(given) != hashes)
-        if locked or spent or changed or _temporary() != elsewhere or _has_children():
+        if locked or spent or changed or _temporary() != elsewhere or has_children():
             os._exit(0)  # the pilot starts the program again, in a clean folder
 
 
@@ -137,7 +139,7 @@ def _temporary() -> set[str]:
     return found
 
 
-def _renew() -> None:
+def renew() -> None:
     """Draw again what the shared imports draw once in each process."""
     if "numpy.random" in sys.modules:
         sys.modules["numpy.random"].seed()
@@ -153,7 +155,7 @@ def _renew() -> None:
 def _become(script: str, source: bytes) -> None:
     """Run the script in the interpreter's own __main__, so that the exit treats its objects as it always does."""
     del os.environ["TESS_ASK"], os.environ[STEP]
-    _renew()
+    renew()
     main = vars(sys.modules["__main__"])
     main.clear()
     main |= dict.fromkeys(["__doc__", "__package__", "__spec__", "__cached__"])
@@ -162,18 +164,16 @@ def _become(script: str, source: bytes) -> None:
     exec(compile(source, script, "exec", dont_inherit=True), main)
 
 
-def _end_like(child: int) -> None:
-    """Wait for the child, and end as it did unless it succeeded."""
-    code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+def end_with(code: int) -> None:
+    """End as a child has, with a status or by a signal."""
     if code < 0:
         with suppress(OSError):  # SIGKILL has no handler to reset
             signal.signal(-code, signal.SIG_DFL)
         signal.raise_signal(-code)
-    if code != 0:
-        os._exit(code if code > 0 else 128 - code)
+    os._exit(code if code >= 0 else 128 - code)
 
 
-def _has_children() -> bool:
+def has_children() -> bool:
     with suppress(ChildProcessError):
         while os.waitpid(-1, os.WNOHANG)[0]:
             pass

@@ -34,9 +34,11 @@ _LOOKERS = "os", "posixpath", "collections.abc", "string"  # which look up varia
 class Ledger:
     """The names of one process of a job, and of its children."""
 
+    start = 0  # where its records begin in the file, if it is a starter's fork
+
     def __init__(self, stand_ins: dict[str, str], layout: Layout, code: Iterable[str]) -> None:
         """`code` has the user's source files, which warnings look for."""
-        self._file, self._offset = os.environ.pop("TESS_LEDGER", ""), 0
+        self._file, self._offset = os.environ.pop("TESS_LEDGER", ""), self.start
         self._stand_ins, self._working = stand_ins, layout.working
         self.names, self._starts = set[str](), set[str]()
         self.whole = [*_STATE, *(os.path.join(layout.working, file) for file in code if file)]

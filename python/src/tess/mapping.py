@@ -12,8 +12,8 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
-from tess import checking, chunk, ledger, parcel
-from tess.command import Error, Unchecked, UsageError, run
+from tess import checking, chunk, joins, ledger, parcel
+from tess.command import Error, Refusal, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.partial import ADDS, Gleanings
 from tess.results import parts
@@ -26,14 +26,18 @@ T = TypeVar("T")
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 # The options of submit that a map sets itself, or that mean nothing for one.
 _NOT_TAKEN = {"output", "entries", "stream", "stay_up", "merge", "count", "slices", "checkpoint", "save_signal", "file"}
-_NOT_TAKEN |= {"final_exit"}
+_NOT_TAKEN |= {"final_exit", "starter"}
 MOST_FORKS = 256
+MOST_JOINED = 64  # jobs whose results a session fetches and joins itself
 MOST_COLUMN_BYTES = 64 << 10
 
 # By task, the classes that went with its functions. Its results are made of these, and not of copies.
 _classes: dict[int, dict[str, type]] = {}
 _callers: dict[int, checking.Caller] = {}
 _gleanings: dict[int, Gleanings] = {}
+_needs: dict[int, Needs] = {}  # of its merge
+_merges: dict[int, int] = {}
+_few: set[int] = set()  # those whose jobs' results this session joins
 
 
 class Partial(NamedTuple, Generic[T]):
@@ -47,24 +51,39 @@ class Partial(NamedTuple, Generic[T]):
 
 @dataclass(frozen=True)
 class MapTask(Task, Generic[T]):
-    """What tess.map returns. `MapTask(id, reduce_id)` takes it up again in another session."""
+    """What tess.map returns. `MapTask(id)` takes it up again in another session.
+
+    The session that made a map joins its jobs' results itself, if they are few and say how. Otherwise, and for whatever
+    needs the joined result on the grid, a second task does that, which is submitted when it is first needed.
+    """
 
     reduce_id: int | None = None
-    """The task that joins the jobs' results, if there are several jobs."""
+    """That task, for a map that is delivered or is of release 0.8."""
+
+    @property
+    def last_id(self) -> int:
+        return self.reduce_id or _merges.get(self.id, self.id)
 
     @property
     def final_id(self) -> int:
-        return self.reduce_id or self.id
+        if not self.reduce_id and self.id not in _merges:
+            jobs = [job for job in self.jobs() if not job.get("intermediate")]
+            if jobs and len(set(_names(jobs))) == len(jobs):
+                _merges[self.id] = self.id
+            elif join := json.loads(run("show", "--json", str(self.id)))["spec"]["program"]["merge"]:
+                _merges[self.id] = merge(self.id, join, output=RESULT, **_needs.get(self.id, {})).id
+        return self.last_id
 
-    def done(self) -> bool:
-        return Task(self.final_id).done()
+    def _ready_id(self) -> int:
+        if self.final_id != self.id and Task(self.id).status()["state"] == "done":
+            self._wait(None, False, None)
+        return self.final_id
 
     def _wait(self, timeout: float | None, progress: bool, warn: str | None) -> None:
-        start = time.monotonic()
-        super()._wait(timeout, progress, None if self.reduce_id else warn)  # the merge has the same caveats
-        if self.reduce_id:
-            left = None if timeout is None else start + timeout - time.monotonic()
-            MapTask[T](self.reduce_id)._wait(left, False, warn)
+        start, is_joined = time.monotonic(), self.last_id != self.id
+        super()._wait(timeout, progress, None if is_joined else warn)  # the merge has the same caveats
+        if is_joined:
+            MapTask[T](self.last_id)._wait(_left(timeout, start), False, warn)
 
     def _explain(self, summary: str) -> TaskFailed:
         """The command's advice is to retry, which does not help a function that has broken a rule."""
@@ -76,8 +95,7 @@ class MapTask(Task, Generic[T]):
         return failed
 
     def cancel(self) -> None:
-        for task in {self.id, self.final_id}:
-            Task(task).cancel()
+        super().cancel()
         if self.id in _callers:
             _callers[self.id].release()
 
@@ -99,7 +117,7 @@ class MapTask(Task, Generic[T]):
             self.wait()
         named = zip(_names([group for group, _ in groups]), groups, strict=True)
         found = {name: Partial[T](value, float(group["share"])) for name, (group, value) in named}
-        if state == "done" and Task(self.final_id).status()["state"] == "done":
+        if state == "done" and Task(self.last_id).status()["state"] == "done":
             results = self.results(progress=False)
             return {name: Partial(results.get(name), share) for name, (_, share) in found.items()}
         return {name: Partial(value, min(share, math.nextafter(1, 0))) for name, (value, share) in found.items()}
@@ -132,21 +150,25 @@ class MapTask(Task, Generic[T]):
         progress: bool = True,
     ) -> dict[str, T]:
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
+        start = time.monotonic()
         self._wait(timeout, progress, None)  # get gives the warnings
-        results: dict[str, T] = {}
+        if self.id not in _few and self.last_id != self.final_id:
+            self._wait(_left(timeout, start), False, None)
+        joined: dict[str, joins.Part] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:
-            manifest = self.get(folder, allow_equal_inputs=allow_equal_inputs)
+            manifest = Task(self.last_id).get(folder, allow_equal_inputs=allow_equal_inputs)
             for job, name in zip(manifest["jobs"], _names(manifest["jobs"]), strict=True):
                 if not (path := Path(folder, str(job["job"]), RESULT)).exists():
                     continue
-                for value, _ in parts(path, classes, evidence):
-                    if name in results:
-                        raise Error(
-                            f"each job of task {self.final_id} has only its share: use MapTask({self.id}, reduce_id), "
-                            f'with the id of the task that `tess status` lists as "merge of {self.id}"'
-                        )
-                    results[name] = value
+                for part in parts(path, classes, evidence):
+                    if name in joined and self.id not in _few:
+                        raise Error(f"each job of task {self.last_id} has only its share: use MapTask({self.id})")
+                    try:
+                        joined[name] = joins.join(joined[name], part) if name in joined else part
+                    except Refusal as error:
+                        raise TaskFailed(f"task {self.id} is refused, since {error}") from None
+        results = {name: part.value for name, part in joined.items()}
         if absent := ", ".join(sorted(evidence.optional - evidence.columns)):
             warnings.warn(f"no file of task {self.id} has the optional {absent}", stacklevel=3)
         if not check:
@@ -160,6 +182,10 @@ class MapTask(Task, Generic[T]):
         if gaps := "; ".join(sorted({*evidence.gaps, verdict.doubt} - {""})):
             warnings.warn(f"the result of task {self.id} is unchecked: {gaps}", Unchecked, stacklevel=3)
         return results
+
+
+def _left(timeout: float | None, start: float) -> float | None:
+    return None if timeout is None else start + timeout - time.monotonic()
 
 
 def _names(jobs: list[dict[str, Any]]) -> list[str]:
@@ -202,6 +228,7 @@ def map(
     setup: Callable[[], object] | None = None,
     check: bool | float = True,
     python: str | None = None,
+    imports: str | Sequence[str] = (),
     chunk_size: int | str | None = None,
     **options: Unpack[Inputs],
 ) -> MapTask[Any]:
@@ -223,6 +250,8 @@ def map(
         check: Have `result()` repeat a few ranges in a fork of this process, for about two seconds at most, and refuse
             if a job's answer differs. A number allows so many seconds, and asks for a warning if they do not do.
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
+        imports: Further slow modules that a worker may import once, and share with its forks, as it does numpy and uproot.
+            They must start no thread and draw no random number as they are imported.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.
         options: Those of `submit` that apply, such as `memory`, `after`, `reuse`, `sample` and `skip_failed`.
@@ -267,7 +296,11 @@ def map(
     given |= parcel.traced(options)
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     given["columns"] = _hint(names and [_within(name, friends) for name in (*names, *some)])
-    sent, members = parcel.pickled(work, send, repeatable=bool(options.get("key") or options.get("reuse")))
+    repeatable = bool(options.get("key") or options.get("reuse"))
+    sent, members = parcel.pickled(work, send, repeatable)
+    wanted, barred = parcel.early(sent, repeatable)
+    members |= parcel.imports([*wanted, *parcel.FOR_MAPS, *parcel.paths(imports)], barred)
+    given["starter"] = None if sent.plan.environment else parcel.starter(python)
     if setup:  # only now, since a job runs it on what was sent
         setup()
     caller = checking.Caller(sent, options.get("env") or {}, bool(options.get("with_")))
@@ -282,9 +315,10 @@ def map(
     _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, RESULT, reduce)
     for old in [known for known in _callers.copy().values() if known.fork][:-MOST_FORKS]:
         old.release()
-    if "input_task" not in options and not delivery["deliver"] and task.status()["total"] == 1:
-        return MapTask(task.id)
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery
-    if "key" in options:
-        needs["key"] = options["key"] + " reduce"
-    return MapTask(task.id, merge(task, join, output=RESULT, **cast(Needs, needs)).id)
+    _needs[task.id] = cast(Needs, needs | {"key": options["key"] + " reduce"} if "key" in options else needs)
+    if delivery["deliver"]:
+        return MapTask(task.id, merge(task, join, output=RESULT, **_needs[task.id]).id)
+    if 0 < task.status()["total"] <= (1 if reduce else MOST_JOINED):
+        _few.add(task.id)
+    return MapTask(task.id)

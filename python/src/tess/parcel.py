@@ -1,6 +1,9 @@
 """The one way to a job: a zip application with the user's functions, this package and cloudpickle."""
 
+import functools
+import hashlib
 import io
+import json
 import linecache
 import marshal
 import os
@@ -9,7 +12,7 @@ import sys
 import tempfile
 import zipfile
 import zlib
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import replace
 from importlib.machinery import SourceFileLoader
 from importlib.util import MAGIC_NUMBER
@@ -18,10 +21,12 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from tess import chunk, joins, modules, rootsums, sending
+from tess import chunk, fresh, joins, modules, rootsums, sending
 from tess.command import Refusal, UsageError
 
 NAME, FUNCTIONS, RESULT = "tess-map.pyz", "functions", "result.pickle"
+IMPORTS = "imports"  # the member with the modules that a starter is to import, and those that it must not have
+FOR_MAPS = "numpy.random", "awkward", "uproot", "tess.source"
 RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
 # An attribute of a function that reads `chunk.url` itself, and is called for empty files too. It gives Given.files.
 READS = "tess_reads"
@@ -107,7 +112,33 @@ def paths(send: Any) -> list[str]:
 
 
 def interpreter(python: str | None, software: str | None, options: Mapping[str, Any]) -> str:
-    return python or ("python3" if software or "image" in options else os.path.abspath(sys.executable))
+    if python or software or "image" in options:
+        return python or "python3"
+    if sys.platform != "linux":
+        raise UsageError("jobs run on Linux, and cannot use this session's Python: give software= or image=")
+    return os.path.abspath(sys.executable)
+
+
+def starter(python: str) -> list[str]:
+    """Return the command of a process that forks jobs. It serves other tasks too, if they have the same package."""
+    return [python, NAME, "start", _package()[1]]
+
+
+def imports(wanted: Iterable[str], barred: Iterable[str]) -> dict[str, bytes]:
+    return {IMPORTS: json.dumps([sorted(set(wanted)), sorted(set(barred))]).encode()}
+
+
+def early(sent: sending.Sent, repeatable: bool = False) -> tuple[set[str], set[str]]:
+    """Return the modules that a job may import before any code of the user's has run, and the packages that it may not.
+
+    That code may set a variable that an import reads. It has not if the session has the package, and sends no variable.
+    What is `repeatable` must not depend on the session's other imports.
+    """
+    packages = fresh.SHAREABLE - {"ROOT"}  # which reads the working folder, and starts threads
+    barred = {name.partition(".")[0] for name in sent.plan.sources}
+    known = {"numpy", *FOR_MAPS} if repeatable else sys.modules.keys()
+    barred |= packages if sent.plan.environment else packages.intersection(sent.modules) - known
+    return {name for name in sent.modules if name.partition(".")[0] in packages - barred and name in known}, barred
 
 
 def traced(options: Mapping[str, Any]) -> dict[str, Any]:
@@ -132,14 +163,23 @@ def pickled(work: Work, send: list[str], repeatable: bool = False) -> tuple[send
 
 
 def application(members: dict[str, bytes]) -> bytes:
-    main = MAIN.format(version=sys.version_info[:2]).encode()
-    members = {"prelude": b"", "sources": pickle.dumps({}), **members, "__main__.py": main}
-    for package in (Path(__file__).parent, Path(cloudpickle.__file__).parent):
-        members |= {f"{package.name}/{path.name}c": _compiled(path) for path in sorted(package.glob("*.py"))}
+    members = {**_package()[0], "prelude": b"", "sources": pickle.dumps({}), **imports((), ()), **members}
     with zipfile.ZipFile(out := io.BytesIO(), "w") as archive:
         for name, data in members.items():
             archive.writestr(zipfile.ZipInfo(name), data)
     return out.getvalue()
+
+
+@functools.cache
+def _package() -> tuple[dict[str, bytes], str]:
+    """Return the members that all applications have, and a digest of their sources."""
+    members = {"__main__.py": MAIN.format(version=sys.version_info[:2]).encode()}
+    digest = hashlib.sha256(members["__main__.py"])
+    for package in (Path(__file__).parent, Path(cloudpickle.__file__).parent):
+        for path in sorted(package.glob("*.py")):
+            members[f"{package.name}/{path.name}c"] = _compiled(path)
+            digest.update(path.read_bytes())
+    return members, digest.hexdigest()[:16]
 
 
 def _compiled(source: Path) -> bytes:

@@ -28,7 +28,7 @@ def steps_while(fit: Callable[[], bool]) -> Generator[list[str], None, None]:
     names = os.environ.get("TESS_VALUES", "")
     with open(os.environ["TESS_ASK"], "wb", buffering=0) as ask, open(os.environ[STEP], "rb") as answers:
         while True:
-            _flush()
+            flush()
             ask.write(os.fsencode(names) + b"\n")
             waiting = select.poll()
             waiting.register(answers, select.POLLIN)
@@ -50,7 +50,7 @@ def _fill(word: str, step: dict[str, str]) -> str:
     return re.sub(r"\{([\w.]+)\}", lambda match: step.get(match[1], match[0]), word)
 
 
-def _flush() -> None:
+def flush() -> None:
     """Put what the step printed in its log, also if C or C++ printed it."""
     sys.stdout.flush()
     sys.stderr.flush()

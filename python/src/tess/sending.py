@@ -171,6 +171,7 @@ class Sent(NamedTuple):
     classes: dict[str, type]  # those that are in it, by their ids
     plan: Plan
     variables: dict[str, bool]  # those of the session's environment that imports do not set, and if the code names each
+    modules: set[str]  # all that it may import
 
 
 def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has_setup: bool = False) -> Sent:
@@ -200,4 +201,4 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has
         pickler.dump((last, subclasses))
         pickler.dump(pickler.script.copy())
     variables = {name: name in load.reach.texts for name in os.environ.keys() - plan.environment.keys()}
-    return Sent(out.getvalue(), pickler.classes, plan, variables)
+    return Sent(out.getvalue(), pickler.classes, plan, variables, load.reach.modules)

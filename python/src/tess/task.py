@@ -44,6 +44,14 @@ class Task:
         """The task whose outputs are this one's results."""
         return self.id
 
+    @property
+    def last_id(self) -> int:
+        """The last task that has been submitted for it."""
+        return self.id
+
+    def _ready_id(self) -> int:
+        return self.id
+
     def status(self) -> dict[str, Any]:
         """Return the state and the counts of jobs, as `tess status --json` does."""
         status: dict[str, Any] = json.loads(run("status", "--json", str(self.id)))
@@ -55,7 +63,7 @@ class Task:
 
     def done(self) -> bool:
         """Return whether the task has stopped: it is done, has failed, or is cancelled or held."""
-        return self.status()["state"] not in ("queued", "running")
+        return Task(self.last_id).status()["state"] not in ("queued", "running")
 
     def meta(self) -> dict[str, dict[str, str]]:
         """Return the metadata of each of its datasets, once it has started."""
@@ -83,22 +91,23 @@ class Task:
     def get(self, folder: Word, *, partial: bool = False, allow_equal_inputs: bool = False) -> dict[str, Any]:
         """Fetch and verify the outputs into `folder`/JOB/, and return the manifest that lists them."""
         given = flags({"partial": partial, "allow_equal_inputs": allow_equal_inputs})
-        run("get", *given, "--", str(self.final_id), os.fspath(folder), warn=SUCCESS)
+        run("get", *given, "--", str(self._ready_id()), os.fspath(folder), warn=SUCCESS)
         manifest: dict[str, Any] = json.loads(Path(folder, "manifest.json").read_bytes())
         return manifest
 
     def export(self, to: str, *, allow_equal_inputs: bool = False) -> None:
         """Have the grid copy the outputs to "NAME:FOLDER", and return once all is there and checked."""
-        run("export", *flags({"allow_equal_inputs": allow_equal_inputs}), "--", str(self.final_id), to, warn=SUCCESS)
+        run("export", *flags({"allow_equal_inputs": allow_equal_inputs}), "--", str(self._ready_id()), to, warn=SUCCESS)
 
     def keep(self, time: str) -> None:
         """Put off the task's expiry, by a time such as "90d", or "forever"."""
-        for task in {self.id, self.final_id}:
+        for task in {self.id, self.last_id}:
             run("keep", "--", str(task), time)
 
     def cancel(self) -> None:
         """Stop the task for good."""
-        run("cancel", str(self.id))
+        for task in {self.id, self.last_id}:
+            run("cancel", str(task))
 
     def _explain(self, summary: str) -> TaskFailed:
         failed = [job for job in self.jobs() if job["reason"] and job["attempts"] and job["state"] != "committed"]
@@ -143,7 +152,14 @@ class Needs(TypedDict, total=False):
     keep: str
 
 
-class Inputs(Needs, total=False):
+class Holding(Needs, total=False):
+    """Options that a Pool sets."""
+
+    hold_slots: int
+    hold_for: str
+
+
+class Inputs(Holding, total=False):
     """Options that say when and over what a task runs."""
 
     files_per_job: int
@@ -183,6 +199,7 @@ class Options(Inputs, total=False):
     slices: int
     entries: str
     stay_up: bool
+    starter: str | Sequence[Word]
     merge: str | Sequence[Word]
     keep_steps: bool
     final_exit: int
@@ -203,7 +220,7 @@ def flags(options: Mapping[str, object]) -> Iterator[str]:
 def _texts(name: str, value: object) -> list[str]:
     match value:
         case Task():
-            return [str(value.final_id)]
+            return [str(value.last_id if name == "after" else value.final_id)]
         case str() | bytes() | os.PathLike():
             return [os.fsdecode(value)]
         case Mapping() if name == "each":
@@ -212,7 +229,7 @@ def _texts(name: str, value: object) -> list[str]:
             return [f"{key}={s if isinstance(s, str) else f'task:{_task(s).final_id}'}" for key, s in value.items()]
         case Mapping():
             return [f"{key}={text}" for key, text in value.items()]
-        case Sequence() if name == "merge":
+        case Sequence() if name in ("merge", "starter"):
             return [shlex.join(_texts("word", value))]
         case Iterable():
             return [text for item in value for text in _texts(name, item)]

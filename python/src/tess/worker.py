@@ -35,6 +35,12 @@ _MOST_MEMORY = 1 << 30  # that a call may have taken, to be repeated at home
 def main() -> None:
     sys.excepthook = functools.partial(_report, None)
     verb, *words = sys.argv[1:]
+    if verb == "start":
+        from tess.starter import serve
+
+        return serve(main)
+    if verb == "ready":
+        return
     if verb == "call":
         os.environ[_MEMBER] = f"{parcel.FUNCTIONS} {words.pop(0)}"
     paths = [Path(word).absolute() for word in words]

@@ -14,7 +14,9 @@ const parkedLife = 5 * time.Second
 // Parked is a resident between attempts, with what it needs to go on.
 type Parked struct {
 	*Resident
-	Key    string
+	Key    string        // of its starter, if it has one
+	Memory int64         // that its attempt was given
+	Hold   time.Duration // for which its slot may be held
 	Task   uint64
 	Held   local.Items
 	expiry *time.Timer
@@ -32,13 +34,16 @@ func (r *Resident) ReadyForAnother() bool {
 	return r.Up() && r.waiting && !r.Box.Signalled() && r.Box.ClearInputs(pipesDir) == nil
 }
 
-// Add keeps a resident for a short while.
+// Add keeps a resident for a short while, or for as long as its slot may be held. It is then stopped, since that may be another's.
 func (k *Parking) Add(p *Parked) {
+	if p.Hold > parkedLife {
+		p.RunUntil(time.Now().Add(parkedLife))
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.waiting = append(k.waiting, p)
 	k.ending.Add(1)
-	p.expiry = time.AfterFunc(parkedLife, func() {
+	p.expiry = time.AfterFunc(max(parkedLife, p.Hold), func() {
 		defer k.ending.Done()
 		if k.Take(func(other *Parked) bool { return other == p }) != nil {
 			k.End(p)
@@ -60,6 +65,16 @@ func (k *Parking) Take(wanted func(*Parked) bool) *Parked {
 		k.ending.Done()
 	}
 	return p
+}
+
+// Memory is what the waiting residents' attempts were given.
+func (k *Parking) Memory() (sum int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, p := range k.waiting {
+		sum += p.Memory
+	}
+	return sum
 }
 
 // End stops a resident that is not parked, and gives back all that it holds.

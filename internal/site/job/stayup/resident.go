@@ -45,6 +45,11 @@ type Resident struct {
 	waiting bool          // it has asked, and has had no answer
 	served  bool          // it has been given a step
 	cpu     time.Duration // that earlier steps were charged
+
+	starter bool   // it forks the programs: see starter.go
+	order   string // for the fork that is to take the next step
+	// Program tells apart the programs that stay up. It is that of the one that takes steps, if there is one.
+	Program string
 }
 
 // Start runs cmd in the sandbox until it ends or is stopped. Each step will have a further line for each of values.
@@ -91,6 +96,7 @@ func makePipe(box *workdir.Box, path string) (*os.File, error) {
 }
 
 func (r *Resident) listen(ctx context.Context) {
+	const longest = 64 << 10 // far more than any values' names
 	var line []byte
 	for in := bufio.NewReaderSize(r.asks, 16); ; {
 		c, err := in.ReadByte()
@@ -98,7 +104,7 @@ func (r *Resident) listen(ctx context.Context) {
 			return
 		}
 		if c != '\n' {
-			line = append(line[:min(len(line), len(r.values))], c)
+			line = append(line[:min(len(line), longest)], c)
 			continue
 		}
 		select {
@@ -161,20 +167,26 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 	defer r.stderr.set(nil)
 	r.RunUntil(cmd.Until)
 	given := r.waiting || r.await(ctx, cmd.Steering)
+	if order := r.order; given && order != "" {
+		r.order = ""
+		if given, err = r.give(ctx, order, cmd.Steering); err != nil {
+			return result, err
+		}
+		given = given && r.waiting
+	}
 	started()
-	if given && r.values != "" && r.request != r.values { // it would take their names for their values
+	if given && r.Program != "" && r.values != "" && r.request != r.values { // it would take their names for their values
 		return result, fault.Blame("the program does not ask for each step's %s (--stay-up): use this release's tess.steps() or tess_steps.h, or write $TESS_VALUES to $TESS_ASK", r.values)
 	}
 	if given {
 		before := r.firstProcesses()
-		stop := context.AfterFunc(ctx, r.kill)
-		_, err := r.steps.WriteString(step + "\n")
-		if stop(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if given, err = r.give(ctx, step, cmd.Steering); err != nil {
 			return result, err
 		}
-		given = err == nil
-		r.waiting = r.await(ctx, cmd.Steering)
-		if given = given && r.taken(); given && r.waiting && r.mustEnd(ctx, before) {
+		if r.starter && r.waiting && (r.request == idle) != (r.Program == "") {
+			return result, fault.Blame("the program's starter has asked out of turn")
+		}
+		if given && r.waiting && r.mustEnd(ctx, before) {
 			if err := r.dismiss(ctx, cmd.Steering); err != nil {
 				return result, err
 			}
@@ -194,6 +206,17 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 		return result, fault.Blame("the program asked for another step before it had read the last (--stay-up)")
 	}
 	return result, ErrLeft
+}
+
+// give writes a line to a program that has asked, and returns when that has asked again or has ended. It reports whether the line was read.
+func (r *Resident) give(ctx context.Context, line string, steering <-chan sandbox.Steer) (bool, error) {
+	stop := context.AfterFunc(ctx, r.kill)
+	_, err := r.steps.WriteString(line + "\n")
+	if stop(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false, err
+	}
+	r.waiting = r.await(ctx, steering)
+	return err == nil && r.taken(), nil
 }
 
 // taken reports whether the program has read all that it was told.
