@@ -208,11 +208,14 @@ def test_an_empty_list_of_datasets_is_refused():
         tess.submit("true", dataset=[])
 
 
-def test_one_jobs_share_is_never_the_result():
+def test_one_jobs_share_is_never_the_result(tmp_path):
     task = tess.map(count, "tree", files_per_job=2)
-    assert tess.MapTask(task.reduce_id).result(check=False) == len(EVERY)
-    with pytest.raises(tess.Error, match="share"):
-        tess.MapTask(task.id).result()
+    assert task.result() == len(EVERY)
+    assert task.last_id == task.id
+    again = f"import tess; print(tess.MapTask({task.id}).result())"
+    assert subprocess.check_output([sys.executable, "-c", again], text=True) == f"{len(EVERY)}\n"
+    assert [job["job"] for job in task.get(tmp_path)["jobs"]] == [0]
+    assert tess.MapTask(task.final_id).result(check=False) == len(EVERY)
 
 
 @pytest.mark.parametrize("size", [-1, 0, 2.5, True])

@@ -18,6 +18,7 @@ type Task struct {
 	Needs   *api.Needs // of jobs that have none of their own
 	Stream  bool
 	Preview bool
+	Warm    *api.Warm
 	// StreamsFiles is set if Stream holds only on a pilot with api.FuseTag.
 	StreamsFiles bool
 	Columns      *api.Selection // that its user has named, or nil

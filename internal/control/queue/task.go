@@ -62,7 +62,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 			ID: id, User: info.GetUser(), Jobs: info.GetSpan(), Mixed: info.GetMixed(), Needs: spec.GetNeeds(), Columns: spec.GetProgram().Selection(),
 			Stream: spec.GetProgram().Streams(), StreamsFiles: spec.GetProgram().StreamsFiles(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
 			Checkpoints: spec.GetProgram().GetCheckpoint() != "", AutoSave: spec.GetProgram().GetAutoSave(), SaveEveryS: spec.GetProgram().GetSaveEveryS(), Priority: int(p.GetPriority()),
-			Preview: spec.GetProgram().GetPreview(),
+			Preview: spec.GetProgram().GetPreview(), Warm: spec.GetProgram().GetWarm(),
 		},
 		owner: q.user(info.GetUser()), progress: p, sparse: info.GetSparse(),
 		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "" && !info.GetUnplanned(), hardTime: spec.GetHardTime(), finalExit: spec.GetFinalExit(),

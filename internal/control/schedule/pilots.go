@@ -36,6 +36,7 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	if p == nil {
 		return
 	}
+	s.dropHolds(p)
 	p.Gone = true
 	s.state.NoteAway(p)
 	s.state.Speeds.Leave(p)

@@ -210,6 +210,7 @@ func (s *Scheduler) Release(id AttemptID) {
 		r.Pilot.Occupy(r.Job, -1)
 		s.state.Charge(r.Job.Task.Owner, 0, -r.Job.Need.Cores)
 		s.state.Expect(r.Job, -1)
+		s.holdAfter(r)
 		s.state.Refresh(r.Pilot)
 	}
 }

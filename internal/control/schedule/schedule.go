@@ -37,6 +37,7 @@ type Scheduler struct {
 	inputs   int       // of the jobs in the window
 	sweep    sweep
 	races    races
+	holds    holds
 	stocks   Stocks
 	unplaced unplaced
 	review   float64 // when the periodic review is next due
@@ -48,6 +49,7 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 		state: state.NewGrid(source), tasks: map[uint64]*state.Task{}, jobs: map[jobNumber]*state.Job{}, runs: map[AttemptID]*state.Run{},
 		pinned: map[AttemptID]*state.Job{}, supplies: map[string]supply{}, unplaced: unplaced{queued: map[spot]bool{}},
 	}
+	s.holds.byUser = map[*state.User]*holder{}
 	s.stocks = Stocks{s: s, aside: map[JobID]*asideJob{}}
 	s.stager = staging.New(s.state)
 	s.ahead = ahead.New(s.stager)
@@ -109,6 +111,9 @@ func (s *Scheduler) Due() float64 {
 	for _, h := range s.homing[:min(len(s.homing), 1)] {
 		due = min(due, h.until)
 	}
+	if len(s.holds.holders) > 0 {
+		due = min(due, s.holds.due)
+	}
 	return due
 }
 
@@ -122,6 +127,7 @@ func (s *Scheduler) Match() (bound []Binding, more bool) {
 		s.rebalanceIfChanged()
 		s.stager.Greet(s.place)
 	}
+	s.serveHolds()
 	more = s.matcher.Match(func(j *state.Job, p *state.Pilot) { s.bind(j, s.steward.Faster(j, p)) }) || more
 	for _, v := range s.sweep.runs {
 		if v.Index > 0 {

@@ -41,6 +41,7 @@ func (s *Scheduler) OpenTask(t Task) {
 	}
 	s.state.Open(tk.Owner)
 	s.tasks[t.ID] = tk
+	s.openHolds(tk)
 	s.Reread(t.ID)
 }
 

@@ -36,21 +36,36 @@ func (a *Attempt) starterKey() string {
 		needs.GetMemoryBytes(), needs.GetDiskBytes()-a.inputs.Disk(), a.reusing.notesSystem(), a.runner.debuggers.has(a.b.GetId().GetTask()))
 }
 
-// takeStarter returns a waiting starter of the attempt's kind, which is idle or has ended, or nil. One whose fork may be wanted again comes last.
+// takeStarter returns a waiting starter of the attempt's kind, which is idle or has ended, or nil.
+// One that has read the same before comes first, and one whose fork may be wanted again last.
 func (a *Attempt) takeStarter() *stayup.Parked {
 	key, task := a.starterKey(), a.b.GetId().GetTask()
-	p := a.runner.parking.Take(func(p *stayup.Parked) bool { return p.Key == key && (p.Task != task || p.Program == "") })
-	if p == nil {
-		p = a.runner.parking.Take(func(p *stayup.Parked) bool { return p.Key == key })
+	for _, suits := range []func(*stayup.Parked) bool{
+		func(p *stayup.Parked) bool { return p.Began[a.beginning()] },
+		func(p *stayup.Parked) bool { return p.Task != task || p.Program == "" },
+		func(*stayup.Parked) bool { return true },
+	} {
+		if p := a.runner.parking.Take(func(p *stayup.Parked) bool { return p.Key == key && suits(p) }); p != nil {
+			p.Retire()
+			return p
+		}
 	}
-	if p != nil {
-		p.Retire()
-	}
-	return p
+	return nil
 }
 
-func orderFor(cmd sandbox.Command) stayup.Order {
+// beginning is the file and the step at which a program that stays up begins to read. It is empty for any other.
+func (a *Attempt) beginning() string {
+	if inputs := a.b.GetInputs(); len(inputs) > 0 && a.plan.StaysUp() {
+		return fmt.Sprint(inputs[0].GetFile().GetId(), a.b.GetId().GetPiece())
+	}
+	return ""
+}
+
+func (a *Attempt) orderFor(cmd sandbox.Command) stayup.Order {
 	order := stayup.Order{Args: cmd.Args, Env: map[string]string{}}
+	if a.b.GetProgram().GetWarm().GetHoldS() > 0 {
+		order.Room = cmd.Disk
+	}
 	for _, setting := range cmd.Env {
 		if name, value, _ := strings.Cut(setting, "="); numbersAttempt(setting) {
 			order.Env[name] = value
@@ -82,7 +97,7 @@ func (a *Attempt) runForked(ctx context.Context, args []string, result string) e
 		if err := a.needStarter(cmd); err != nil {
 			return sandbox.Result{}, err
 		}
-		return a.resident.Serve(ctx, orderFor(cmd).Line(), cmd, func() {})
+		return a.resident.Serve(ctx, a.orderFor(cmd).Line(), cmd, func() {})
 	})
 	a.inputs.End()
 	if err == nil {

@@ -102,7 +102,8 @@ func (a *Attempt) retire() {
 func (a *Attempt) startResident(cmd sandbox.Command) (err error) {
 	if a.forks() {
 		if err = a.needStarter(cmd); err == nil {
-			a.resident.Fork(a.residentKey(), orderFor(cmd), a.plan.Changing())
+			a.resident.Fork(a.residentKey(), a.orderFor(cmd), a.plan.Changing())
+			a.resident.Began[a.beginning()] = a.beginning() != ""
 		}
 	} else if a.resident, err = stayup.Start(a.box, cmd, a.plan.Changing(), a.setup.inImage); err == nil {
 		a.resident.Program = a.residentKey()

@@ -56,7 +56,7 @@ func parseRanges(header string, size int64) (spans []span, ok bool) {
 // because ROOT's default reader needs Content-Range to be each part's last header.
 func (s *Server) respond(ctx context.Context, w http.ResponseWriter, out *response, req *http.Request, in *api.Input) error {
 	size, h := in.GetFile().GetSize(), w.Header()
-	etag := fmt.Sprintf(`"%x"`, in.GetFile().Digest())
+	etag := fmt.Sprintf(`"%x-%d"`, in.GetFile().Digest(), in.GetFile().GetRestore()) // a pool's workers keep events by it
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("ETag", etag)
 	h.Set("Content-Type", "application/octet-stream")

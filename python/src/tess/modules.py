@@ -42,6 +42,7 @@ def _recorded(folder: Path) -> frozenset[str]:
     return frozenset(line.partition(",")[0] for record in records for line in record.splitlines())
 
 
+@functools.cache
 def _installed(path: str) -> bool:
     places = [os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages(), "/cvmfs/"]
     places += [os.path.join(root, "lib", "") for root in [os.environ.get("ROOTSYS")] if root]

@@ -26,12 +26,13 @@ from tess.command import Refusal, UsageError
 
 NAME, FUNCTIONS, RESULT = "tess-map.pyz", "functions", "result.pickle"
 IMPORTS = "imports"  # the member with the modules that a starter is to import, and those that it must not have
-FOR_MAPS = "numpy.random", "awkward", "uproot", "tess.source"
+FOR_MAPS = "numpy.random", "numpy.ma", "awkward", "uproot", "tess.source"
 RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
 # An attribute of a function that reads `chunk.url` itself, and is called for empty files too. It gives Given.files.
 READS = "tess_reads"
 BRINGS = "tess_brings"  # an attribute of a call, with the paths that it takes to its job or home
 MOST_READ = 16 << 20  # bytes of input files that go home with a witness
+_MOST_PLAIN = 4_000_000  # bytes of a witness that are not compressed, which would take longer than most calls
 EXIT_FINAL = 86  # given as --final-exit, so the grid does not try such a job again
 _TRACES = "tess=trace"  # the tag of the pilots that do
 # glibc then keeps the memory of one chunk's arrays for the next, and a set of texts has one order in all jobs.
@@ -68,7 +69,8 @@ class Given(NamedTuple):
     files: Sequence[Any] = ()  # paths; or on the way home, each file's name, size, and bytes by where they start
 
     def packed(self) -> bytes:
-        return zlib.compress(pickle.dumps(self), 1)
+        data = pickle.dumps(self)
+        return zlib.compress(data, len(data) > _MOST_PLAIN)
 
     @staticmethod
     def moved(data: bytes, second_inputs: str) -> bytes:

@@ -26,10 +26,11 @@ class Pool:
     """Holds slots, which count against your share as running jobs do. Each map and call runs in fresh forks there.
 
     Args:
-        software, python, imports: As for `tess.map`.
+        software, setup, check, python, imports: As for `tess.map`, and for every map and call.
         slots: How many to hold. They come as your turn does, and work also runs on any others that are free.
         idle: How long a slot is held with nothing to do, such as "10m". The next map wins it back.
         needs: Those options of `submit` that say what a job needs, such as `memory`, `cores` and `send`.
+            Each slot keeps the events that it has decoded in up to half of `disk`, which is "2GiB" by default.
     """
 
     def __init__(
@@ -38,14 +39,17 @@ class Pool:
         slots: int = 4,
         idle: str = "10m",
         *,
+        setup: Callable[[], object] | None = None,
+        check: bool | float = True,
         python: str | None = None,
         imports: str | Sequence[str] = (),
         **needs: Unpack[Needs],
     ) -> None:
         if type(slots) is not int or slots < 1:
             raise UsageError(f"slots must be 1 or more, and is {slots!r}")
-        self._options: dict[str, Any] = {**needs, "hold_slots": slots, "hold_for": idle}
+        self._options: dict[str, Any] = {"disk": "2GiB", **needs, "hold_slots": slots, "hold_for": idle}
         self._code: dict[str, Any] = {"software": software, "python": python, "imports": imports}
+        self._code |= {"setup": setup, "check": check}
         self._calls, self._is_shut = Executor(**self._code, **self._options), False
         python = parcel.interpreter(python, software, needs)
         with tempfile.TemporaryDirectory() as folder:
@@ -65,7 +69,7 @@ class Pool:
         if refused := ", ".join(sorted(options.keys() & _OF_WORKERS)):
             raise UsageError(f"a pool's workers are all alike, so give {refused} to tess.Pool")
         send = [*parcel.paths(self._options.get("send")), *parcel.paths(options.get("send"))]
-        return mapping.map(fn, *arguments, **self._code | self._options | options | {"send": send})
+        return mapping.map(fn, *arguments, **self._code | self._options | {"preview": False} | options | {"send": send})
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """This is `tess.Executor.submit` on the pool's slots."""

@@ -5,9 +5,10 @@ import functools
 import glob
 import itertools
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from tess import parcel
+from tess.shelf import Shelf
 
 _FIRST_CHUNK = "1 MB"
 
@@ -33,8 +34,9 @@ class Events:
             is_all = not (columns or optional) if friend else reading.columns is None
             return reading._replace(columns=None if is_all else columns, optional=tuple(optional))
 
-        self._own = Reader(share(""))
-        self._friends = {name: Reader(share(name)) for name in reading.friends}
+        shelf = Shelf.open()
+        self._own = Reader(share(""), shelf)
+        self._friends = {name: Reader(share(name), shelf) for name in reading.friends}
         self._present: dict[str, Reader] = {}
 
     def chunks(self, url: str, friends: Mapping[str, tuple[str, str]], first: int, last: int) -> Iterator[Any]:
@@ -74,28 +76,43 @@ class Events:
         return events
 
 
+class _Facts(NamedTuple):
+    """What is to be read of one file."""
+
+    chosen: dict[str, list[str]]  # the arguments that select the columns
+    present: list[str]  # of the optional ones
+    chunk: int  # entries at once
+    first_chunk: int
+
+
 class Reader:
     """Reads ranges of events, and keeps a file open from one step to the next."""
 
-    def __init__(self, reading: parcel.Reading) -> None:
+    def __init__(self, reading: parcel.Reading, shelf: Shelf | None = None) -> None:
         import uproot  # here, since a job that only reduces can do without
 
         from tess.source import StreamSource
 
+        self._source = StreamSource
         self._open = functools.partial(uproot.open, handler=StreamSource, array_cache=None)
-        self._reading = reading
-        self._chosen: dict[str, list[str]] = {}
-        self._url = ""
+        self._reading, self._shelf = reading, shelf
+        self._url, self._key = "", ""  # the latter on the shelf
         self.found: set[str] = set()  # the optional columns that some file has had
-        self._tree: Any = None
-        self._chunk, self._starts_small = 0, reading.starts_small
+        self._opened: Any = None
+        self._facts, self._starts_small = _Facts({}, [], 0, 0), reading.starts_small
+
+    @property
+    def _tree(self) -> Any:
+        if self._opened is None:
+            self._opened = self._open({self._url: self._reading.tree})
+        return self._opened
 
     def chunks(self, url: str, first: int, last: int) -> Iterator[Any]:
         """Yield exactly the entries from first up to last, or fail."""
         if first == last:
             return
         self.turn_to(url, self._reading.tree)
-        cut = min(first + min(self._entries_for(_FIRST_CHUNK), self._chunk), last) if self._starts_small else first
+        cut = min(first + min(self._facts.first_chunk, self._facts.chunk), last) if self._starts_small else first
         self._starts_small, given = self._starts_small and cut == last, 0
         for events in itertools.chain(self._read(first, cut), self._read(cut, last)):
             given += len(events)
@@ -104,38 +121,71 @@ class Reader:
             raise ValueError(f"uproot read {given} entries of {self._reading.tree}, where the range has {last - first}")
 
     def read(self, first: int, last: int) -> Any:
-        if self._has_no_columns():
+        if self._facts.chosen.get("filter_name") == []:
             import awkward
 
             return awkward.Array(awkward.contents.RecordArray([], [], last - first))
-        return self._tree.arrays(entry_start=first, entry_stop=last, **self._chosen)
+        if (kept := self._kept(first, last)) is not None:
+            return kept
+        return self._keep(first, self._tree.arrays(entry_start=first, entry_stop=last, **self._facts.chosen))
 
     def _read(self, first: int, last: int) -> Iterator[Any]:
-        if self._tree.classname != "ROOT::RNTuple" and first < last and not self._has_no_columns():
-            yield from self._tree.iterate(entry_start=first, entry_stop=last, step_size=self._chunk, **self._chosen)
+        size, chosen = self._facts.chunk, self._facts.chosen
+        while first < last and (kept := self._kept(first, min(first + size, last))) is not None:
+            first += size
+            yield kept
+        if first < last and self._tree.classname != "ROOT::RNTuple" and chosen.get("filter_name") != []:
+            for events in self._tree.iterate(entry_start=first, entry_stop=last, step_size=size, **chosen):
+                first += len(self._keep(first, events))
+                yield events
             return
-        for start in range(first, last, self._chunk):  # an RNTuple's own iterate, in uproot 5.7, reads past entry_stop
-            yield self.read(start, min(start + self._chunk, last))
+        for start in range(first, last, size):  # an RNTuple's own iterate, in uproot 5.7, reads past entry_stop
+            yield self.read(start, min(start + size, last))
 
-    def _entries_for(self, size: int | str) -> int:
-        chosen = {} if self._has_no_columns() else self._chosen
-        return size if isinstance(size, int) else max(int(self._tree.num_entries_for(size, **chosen)), 1)
+    def _keep(self, first: int, events: Any) -> Any:
+        if self._shelf and len(events) and not events.behavior:
+            self._shelf.put(self._key, first, first + len(events), events)
+        return events
 
-    def _has_no_columns(self) -> bool:
-        return self._chosen.get("filter_name") == []
+    def _kept(self, first: int, last: int) -> Any:
+        if not (found := self._shelf and self._shelf.get(self._key, first, last)):
+            return None
+        import awkward
+
+        parts = [one if b - a == len(one) else awkward.to_packed(one[a:b]) for one, a, b in found]
+        if len(parts) == 1:
+            return parts[0]
+        joined = awkward.concatenate(parts)
+        return joined if joined.layout.form == parts[0].layout.form else None
 
     def turn_to(self, url: str, name: str) -> None:
         if url == self._url:
             return
-        self._reading = reading = self._reading._replace(tree=name)
-        if self._tree is not None:
-            self._tree.file.close()
-        self._url, self._tree = url, self._open({url: name})
-        present = [c for c in reading.optional if c in self._tree or self._tree.keys(filter_name=c)]
-        self.found.update(present)
+        if self._opened is not None:
+            self._opened.file.close()
+        self._url, self._opened, self._reading = url, None, self._reading._replace(tree=name)
+        if not self._shelf:
+            self._facts = self._look()
+        else:
+            with self._source(url) as source:
+                self._key = repr((source.tag, name, self._reading.columns, self._reading.optional))
+            if not (found := self._shelf.get(key := (self._key, self._reading.chunk_size), 0, 1)):
+                self._shelf.put(key, 0, 1, (found := [(self._look(), 0, 1)])[0][0])
+            self._facts = found[0][0]
+        self.found.update(self._facts.present)
+
+    def _look(self) -> _Facts:
+        reading, tree, chosen = self._reading, self._tree, {}
+        present = [c for c in reading.optional if c in tree or tree.keys(filter_name=c)]
         if reading.columns is not None:
-            self._chosen = {"filter_name": [self._filter(column) for column in (*reading.columns, *present)]}
-        self._chunk = self._entries_for(reading.chunk_size)
+            chosen = {"filter_name": [self._filter(column) for column in (*reading.columns, *present)]}
+
+        def entries(size: int | str) -> int:
+            measured = chosen if chosen.get("filter_name") else {}
+            return size if isinstance(size, int) else max(int(tree.num_entries_for(size, **measured)), 1)
+
+        is_measured = self._starts_small or self._shelf
+        return _Facts(chosen, present, entries(reading.chunk_size), entries(_FIRST_CHUNK) if is_measured else 0)
 
     def _filter(self, column: str) -> str:
         """Return what selects a column, or fail if that would give the function no field."""

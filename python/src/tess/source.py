@@ -28,6 +28,7 @@ class StreamSource(uproot.source.chunk.Source):  # type: ignore[misc]
         with self._connection.getresponse() as response:
             if response.status != http.client.OK:
                 raise OSError(f"cannot open {file_path}: {response.status} {response.reason}")
+            self.tag = response.headers["ETag"]  # which only the same bytes have
             self._num_bytes = int(response.headers["Content-Length"])
 
     def chunk(self, start: int, stop: int) -> Any:

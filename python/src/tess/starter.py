@@ -9,6 +9,7 @@ import gc
 import importlib
 import json
 import os
+import pickle
 import select
 import sys
 import threading
@@ -19,7 +20,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from tess import fresh, generators, ledger, parcel, protocol
+from tess import fresh, generators, ledger, modules, parcel, protocol
+from tess.shelf import Shelf
 
 _RETIRED = 87  # the status of a fork that has been told that there are no more steps
 _LONGEST_LEDGER = 16 << 20  # bytes; the tracer gives up at four times that
@@ -43,6 +45,7 @@ def serve(main: Callable[[], None]) -> None:
                 os.execvp(_take(order)[0], order["args"])
             files = (getattr(sys.modules[name], "__file__", None) for name in _tops() - own - dates.keys())
             dates |= {path: _date(path) for path in files if path and path not in dates}
+            Shelf.provide(order["room"] // 2)
             gc.freeze()
             with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # of the libraries' threads
                 child = os.fork()
@@ -88,8 +91,11 @@ def _prepare(own: set[str]) -> bool:
     try:
         for name in wanted:
             importlib.import_module(name)
+        if "awkward" in wanted:  # it looks through all that is installed before its first pickle
+            pickle.dumps(sys.modules["awkward"].Array([0]))
     except Exception:  # the program meets it itself, if it needs that module
         return False
+    modules.own_imported()  # which remembers what is installed
     sent = {name.partition(".")[0] for name in os.listdir()}
     return (_tops() - own).isdisjoint({*barred, *sent}) and threading.active_count() == 1
 

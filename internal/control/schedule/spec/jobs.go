@@ -36,6 +36,8 @@ type Task struct {
 	Preview     bool   // its early steps are to be spread over its datasets and files
 	Delivered   bool   // its outputs are copied to a destination, wherever they were committed
 	Submitted   float64
+	HoldSlots   int // how many of the slots that its jobs leave are held for its user, each for HoldS
+	HoldS       float64
 	Software    int64 // the bytes that its jobs on one machine share: software, an image and sent files
 }
 

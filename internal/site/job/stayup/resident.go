@@ -50,6 +50,8 @@ type Resident struct {
 	order   string // for the fork that is to take the next step
 	// Program tells apart the programs that stay up. It is that of the one that takes steps, if there is one.
 	Program string
+	// Began has the places in their inputs at which a starter's forks have begun.
+	Began map[string]bool
 }
 
 // Start runs cmd in the sandbox until it ends or is stopped. Each step will have a further line for each of values.

@@ -29,6 +29,8 @@ type Order struct {
 	Args  []string          `json:"args"`
 	Env   map[string]string `json:"env"`
 	Stays bool              `json:"stays"`
+	// Room is the disk that the program may use, if its slot may be held. The starter may then keep data there for later ones.
+	Room int64 `json:"room"`
 }
 
 // Line is what the starter is sent.
@@ -38,7 +40,7 @@ func (o Order) Line() string {
 }
 
 // AsStarter says that a resident which has just been started is one.
-func (r *Resident) AsStarter() { r.starter = true }
+func (r *Resident) AsStarter() { r.starter, r.Began = true, map[string]bool{} }
 
 // Serves reports whether there is a program that takes steps.
 func (r *Resident) Serves() bool { return r.Up() && r.Program != "" }

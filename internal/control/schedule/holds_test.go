@@ -1,0 +1,103 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func pooled(user string, slots int, idle float64) Task {
+	return Task{User: user, HoldSlots: slots, HoldS: idle}
+}
+
+// heldRig has one pilot of three slots. The user u has had them all and holds two, and another has a long queue and the third.
+func heldRig(t *testing.T) (g *rig, pilot, other uint64) {
+	g = newRig(t, Config{})
+	g.hold("a", 1, 2)
+	pilot = g.join(Machine{Resources: Resources{Cores: 3}, Region: "a"})
+	first := g.submit(pooled("u", 2, 100), many(3, Job{})...)
+	g.match()
+	other = g.submit(Task{User: "other"}, many(100, Job{})...)
+	g.Advance(11)
+	for range 3 {
+		g.finish(10)
+	}
+	g.CloseTask(first)
+	g.expect([2]uint64{other, pilot})
+	return g, pilot, other
+}
+
+func TestHeldSlotsAreChargedAndGoBackWhenTheyHaveBeenIdle(t *testing.T) {
+	g, pilot, other := heldRig(t)
+	g.submit(Task{User: "u"}, Job{Needs: Needs{Tags: []string{"absent"}}})
+	for g.Due() < 111 {
+		g.Advance(g.Due())
+		g.expect()
+	}
+	if g.Due() != 111 {
+		t.Errorf("due at %g", g.Due())
+	}
+	g.Advance(111)
+	g.expect([2]uint64{other, pilot}, [2]uint64{other, pilot})
+	if used := g.state.Users["u"].Used; used < 229 || used > 230 {
+		t.Errorf("three slots for 10 s and two for 100 s were charged as %g", used)
+	}
+	if len(g.holds.holders)+len(g.holds.byUser)+g.state.Users["u"].Pilots > 0 {
+		t.Error("the holder is remembered")
+	}
+	g.audit()
+}
+
+func TestAPoolsJobIsCutOverItsHeldSlotsAheadOfAnyQueue(t *testing.T) {
+	g, _, _ := heldRig(t)
+	g.submit(Task{User: "u"}, Job{})
+	g.expect()
+	g.submit(pooled("u", 2, 100), inSteps(10, 1, 2))
+	if got := ranges(g.match()); !slices.Equal(got, [][2]uint32{{0, 10}, {10, 20}}) {
+		t.Errorf("bound %v", got)
+	}
+	g.audit()
+}
+
+func TestALaterTaskGivesHeldSlotsBack(t *testing.T) {
+	g, pilot, other := heldRig(t)
+	g.submit(pooled("u", 1, 0), Job{Needs: Needs{Tags: []string{"absent"}}})
+	g.expect([2]uint64{other, pilot}, [2]uint64{other, pilot})
+}
+
+func TestABusyPoolKeepsOnlyItsSlotsAndOnlyForSoLong(t *testing.T) {
+	if longestHold != api.LongestHold.Seconds() {
+		t.Fatal("the planner's limit is not the one that users are told")
+	}
+	g := newRig(t, Config{})
+	g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
+	g.Recall("u", 1e9)
+	pool := g.submit(pooled("u", 2, 100), many(1000, Job{})...)
+	g.match()
+	g.submit(Task{User: "other"}, many(1000, Job{})...)
+	for now := 101.0; now < longestHold+300; now += 100 {
+		g.Advance(now)
+		for range 4 {
+			g.finish(100)
+		}
+		got, want := len(slices.DeleteFunc(g.match(), func(b Binding) bool { return b.ID.Task != pool })), 2
+		if now > longestHold {
+			want = 0
+		}
+		if got != want {
+			t.Fatalf("at %g s the pool got %d slots, want %d", now, got, want)
+		}
+	}
+}
+
+func TestHoldsEndWithTheirPilot(t *testing.T) {
+	g, pilot, _ := heldRig(t)
+	g.RemovePilot(pilot)
+	g.finish(1)
+	g.Advance(1011)
+	g.match()
+	if used, busy := g.state.Users["u"].Used, g.state.Region("a").Busy; used > 30 || busy != 0 {
+		t.Errorf("used %g, with %d cores busy", used, busy)
+	}
+}
