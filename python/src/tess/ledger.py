@@ -20,6 +20,7 @@ Lack: TypeAlias = tuple[str, frozenset[str], int]
 """A pattern, the paths that it matched in the job, and for a folder's entries the folder's inode."""
 
 _ANEW = "/tess-ledger-anew"  # a look for this has the tracer record each name once more
+_FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, by which Linux dates files
 _STATE = ["/dev", "/proc", "/sys", sys.prefix, sys.base_prefix]
 _MACHINES = re.compile(r"/(s?bin|boot|cvmfs|etc|job|lib(64)?|nix|opt|run|snap|usr|var/(cache|lib|run))(/|$)")
 # Packages look for these whatever their caller does.
@@ -49,7 +50,7 @@ class Ledger:
         self._searched: set[str] = set()  # the folders that have been listed for a module or a pattern
         # ROOT and other Pythons list these as they start.
         self._listed_at_starts = {layout.working, *(os.path.dirname(p) for p in layout.sent if p.endswith(".py"))}
-        self._has_begun, self._made_ns = False, time.time_ns() - 10**8  # a file's clock ticks coarsely
+        self._has_begun, self._made_ns = False, time.clock_gettime_ns(_FILE_CLOCK) + 1  # all that was sent is older
         self._set_up: dict[str, object] = {}  # the stamps of the files that were written before the first call
         self.variables = set[str]()  # those of the environment that were looked for in vain,
         self.own_variables = set[str]()  # and those of them that own code looked for
@@ -62,6 +63,8 @@ class Ledger:
         """From now on the function runs, and a listing counts whoever makes it. ROOT makes some as it starts."""
         self._anew()
         self._has_begun = True
+        while time.clock_gettime_ns(_FILE_CLOCK) == self._made_ns - 1:
+            time.sleep(0.001)
         self._set_up = {path: _stamp(path) for kind, path in self._records if kind == "W"}
         missed, by_own, look_up = self.variables, self.own_variables, type(os.environ).__getitem__
 
