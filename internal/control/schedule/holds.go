@@ -11,10 +11,13 @@ import (
 // A task may ask that some of the slots which its jobs leave be held for its user's next such task. A held slot is occupied and
 // charged as if a job ran there, and that task's jobs get it before any board is searched. It goes back when it has been idle for
 // the time asked, when a later task asks for less, and at the latest longestHold after the user last won it in their turn.
+// For their first keptTime a full pool's jobs are neither offered to other slots nor cut for them, since those would start cold.
 // So a hold takes no more from others than a job of that length would. Only the leader's memory has it.
 
-// longestHold is api.LongestHold, in seconds.
-const longestHold = 3600
+const (
+	longestHold = 3600 // api.LongestHold, in seconds
+	keptTime    = 10
+)
 
 type hold struct {
 	pilot      *state.Pilot
@@ -34,6 +37,9 @@ type holder struct {
 type heldTask struct {
 	*state.Task
 	whole float64 // the seconds of its jobs, when they first found a held slot
+	share float64 // of a piece
+	// The steps from which its runs could be cut, were they not kept.
+	cutFrom map[*state.Job]uint32
 }
 
 type holds struct {
@@ -53,7 +59,7 @@ func (s *Scheduler) openHolds(t *state.Task) {
 		s.holds.byUser[t.Owner], s.holds.holders = h, append(s.holds.holders, h)
 		t.Owner.Pilots++ // so that the user is not forgotten
 	}
-	if h.tasks = append(h.tasks, &heldTask{Task: t}); t.ID >= h.terms.ID {
+	if h.tasks = append(h.tasks, &heldTask{Task: t, cutFrom: map[*state.Job]uint32{}}); t.ID >= h.terms.ID {
 		h.terms, s.holds.due = t.Task, s.state.Now
 	}
 }
@@ -121,6 +127,7 @@ func (s *Scheduler) serveHolds() {
 		h.tasks = slices.DeleteFunc(h.tasks, func(t *heldTask) bool { return s.tasks[t.ID] != t.Task })
 		for _, t := range h.tasks {
 			s.serveHeld(h, t)
+			s.reviewKept(t)
 		}
 		if len(h.tasks)+len(h.idle)+len(h.busy) > 0 {
 			return false
@@ -129,6 +136,23 @@ func (s *Scheduler) serveHolds() {
 		delete(s.holds.byUser, h.user)
 		return true
 	})
+}
+
+// reviewKept lets all slots have t's work once its time has come.
+func (s *Scheduler) reviewKept(t *heldTask) {
+	if t.KeptUntil > s.state.Now {
+		s.holds.due = min(s.holds.due, t.KeptUntil)
+		return
+	}
+	for j, from := range t.cutFrom {
+		j.CutFrom = from
+	}
+	if clear(t.cutFrom); t.KeptUntil > 0 {
+		t.KeptUntil = 0
+		for _, r := range s.state.Regions {
+			r.Stir()
+		}
+	}
 }
 
 // serveHeld starts t's jobs in h's idle slots. They are cut to end together, and alike each time, so that a slot meets the same events again.
@@ -141,8 +165,12 @@ func (s *Scheduler) serveHeld(h *holder, t *heldTask) {
 	for _, j := range t.Waiting[:min(len(t.Waiting), mostSearched)] {
 		waiting += float64(j.Length)
 	}
-	t.whole = max(t.whole, waiting)
-	share := max(waiting, t.whole/finest) / float64(len(h.idle)+len(h.busy))
+	kept := t.KeptUntil
+	if t.whole == 0 && len(h.idle)+len(h.busy) >= s.mostHeld(h) {
+		kept = s.state.Now + keptTime
+	}
+	t.KeptUntil, t.whole = 0, max(t.whole, waiting)
+	defer func() { t.KeptUntil = kept }()
 	slices.SortStableFunc(h.idle, func(a, b hold) int { return cmp.Compare(a.pilot.ID, b.pilot.ID) })
 	h.idle = slices.DeleteFunc(h.idle, func(one hold) bool {
 		j := s.firstFor(one, t.Waiting[:min(len(t.Waiting), mostSearched)])
@@ -150,15 +178,17 @@ func (s *Scheduler) serveHeld(h *holder, t *heldTask) {
 			return false
 		}
 		s.occupyHeld(one, -1)
-		if pieces := math.Ceil(float64(j.Length)/share - 0.2); j.Divisible() && j.Through == 0 && pieces > 1 {
+		if j.ID.Piece == 0 || t.share == 0 {
+			t.share = max(waiting, t.whole/finest) / float64(s.mostHeld(h))
+		}
+		if pieces := math.Ceil(float64(j.Length)/t.share - 0.2); j.Divisible() && j.Through == 0 && pieces > 1 {
 			if end := j.CutAfter(j.ID.Piece, 1/pieces); end < j.End {
 				j = s.split(j, j.ID.Piece, end, one.pilot.Shape.Region)
 			}
 		}
-		from := j.CutFrom
-		j.CutFrom = j.End // or the matcher would cut it for the slots of others
+		t.cutFrom[j], j.CutFrom = j.CutFrom, j.End // or the matcher would cut it for the slots of others
 		s.bind(j, one.pilot)
-		j.CutFrom, h.busy[s.runs[j.ID]] = from, one.won
+		h.busy[s.runs[j.ID]] = one.won
 		return true
 	})
 }

@@ -101,3 +101,31 @@ func TestHoldsEndWithTheirPilot(t *testing.T) {
 		t.Errorf("used %g, with %d cores busy", used, busy)
 	}
 }
+
+func TestAFullPoolsWorkGoesToColdSlotsOnlyIfItLasts(t *testing.T) {
+	g := newRig(t, Config{})
+	g.hold("a", 1)
+	g.join(Machine{Resources: Resources{Cores: 200}, Region: "a"})
+	g.submit(pooled("u", 2, 100), many(2, Job{})...)
+	g.match()
+	g.finish(1)
+	g.finish(1)
+	g.submit(pooled("u", 2, 100), many(3, inSteps(100, 1))...)
+	for now := 1.0; now < 1+keptTime; now++ {
+		g.Advance(now)
+		if g.match(); len(g.running) != 2 || len(g.Trims()) > 0 {
+			t.Fatalf("at %g s it runs or trims %v", now, g.running)
+		}
+	}
+	trims := 0
+	for now := 1.0 + keptTime; now < 2*lease; now++ {
+		g.Advance(now)
+		if g.match(); len(g.running) < 10 {
+			t.Fatalf("at %g s it has %d slots", now, len(g.running))
+		}
+		trims += len(slices.DeleteFunc(g.Trims(), func(trim Trim) bool { return trim.ID.Job > 1 }))
+	}
+	if trims == 0 {
+		t.Error("the first two gave up no steps")
+	}
+}

@@ -11,7 +11,7 @@ import math
 import sys
 import time
 import zlib
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
@@ -26,10 +26,16 @@ _MOST_HASHED = 16 << 20  # bytes of an array
 _kind_of: Callable[[Any], str] = functools.cache(generators.kind_of)
 
 
-def _reachable(roots: Iterable[object], own: Container[str], into_packages: bool = True) -> Iterator[Any]:
-    modules = sys.modules.copy().items()
-    seen = {id(vars(one)) for name, one in modules if name not in own and issubclass(type(one), ModuleType)}
-    seen.add(id(sys.modules))
+@functools.lru_cache(1)
+def _installed(names: tuple[str, ...], _ids: tuple[int, ...], own: frozenset[str]) -> set[int]:
+    """Return the ids of their globals. It is remembered for as long as the same modules are imported."""
+    modules = (sys.modules.get(name) for name in names if name not in own)
+    return {id(sys.modules), *(id(vars(one)) for one in modules if issubclass(type(one), ModuleType))}
+
+
+def _reachable(roots: Iterable[object], own: set[str], into_packages: bool = True) -> Iterator[Any]:
+    modules = sys.modules.copy()
+    seen = _installed(tuple(modules), tuple(map(id, modules.values())), frozenset(own)).copy()
     waiting = list(roots)
     while waiting:
         if type(item := waiting.pop()) in _SCALARS:

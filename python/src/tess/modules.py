@@ -16,6 +16,7 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
+shared: set[str] = set()  # in a starter's fork, the modules that it came with
 _LOCKS = (type(threading.Lock()), type(threading.RLock()))
 _IMPORTS_OWN = {"__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__", "__warningregistry__"}
 
@@ -65,7 +66,8 @@ def own_imported() -> dict[str, ModuleType]:
     return {
         name: module
         for name, module in sys.modules.copy().items()
-        if type(module) is ModuleType
+        if name not in shared
+        and type(module) is ModuleType
         and vars(module).get("__name__") == name
         and is_own(name, vars(module).get("__file__"), list(vars(module).get("__path__", [])))
     }

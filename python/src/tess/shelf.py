@@ -9,11 +9,19 @@ import pickle
 import struct
 import sys
 import tempfile
-import zlib
 from collections import defaultdict
 from typing import IO, Any, NamedTuple
 
-_HEAD = struct.Struct("II")  # the length and the checksum of a record's label
+_HEAD = struct.Struct("QQ")  # the length and the checksum of a record's label
+
+
+def _sum(buffers: list[Any]) -> int:
+    import xxhash  # which uproot needs too, and is ten times as fast as zlib's checksum
+
+    state = xxhash.xxh3_64()
+    for buffer in buffers:
+        state.update(buffer)
+    return state.intdigest()
 
 
 class _Label(NamedTuple):
@@ -49,7 +57,7 @@ class Shelf:
         self._places: dict[object, list[tuple[_Label, int]]] = defaultdict(list)
         while head := os.pread(self._fd, _HEAD.size, self._end):
             size, checksum = _HEAD.unpack(head.ljust(_HEAD.size))
-            if size > self.room or zlib.crc32(data := os.pread(self._fd, size, self._end + _HEAD.size)) != checksum:
+            if size > self.room or _sum([data := os.pread(self._fd, size, self._end + _HEAD.size)]) != checksum:
                 self._empty()
                 break
             self._note(_Label(*pickle.loads(data)), size)
@@ -66,10 +74,9 @@ class Shelf:
     def put(self, key: object, first: int, last: int, value: object) -> None:
         """Keep a value that stands for the entries from first up to last, if there is room."""
         views: list[pickle.PickleBuffer] = []
-        data, checksum = pickle.dumps(value, 5, buffer_callback=views.append), 0
-        for buffer in (buffers := [view.raw() for view in views]):
-            checksum = zlib.crc32(buffer, checksum)
-        label = _Label(key, first, last, data, [len(buffer) for buffer in buffers], checksum)
+        data = pickle.dumps(value, 5, buffer_callback=views.append)
+        buffers = [view.raw() for view in views]
+        label = _Label(key, first, last, data, [len(buffer) for buffer in buffers], _sum(buffers))
         head = pickle.dumps(tuple(label))
         size = _HEAD.size + len(head) + sum(label.sizes)
         if self._end + size > self.room and not self._has_served:
@@ -77,7 +84,7 @@ class Shelf:
         self._has_served |= self._end == 0  # so that it is emptied only once
         if self._end + size <= self.room:
             at = self._end
-            for part in (_HEAD.pack(len(head), zlib.crc32(head)), head, *buffers):
+            for part in (_HEAD.pack(len(head), _sum([head])), head, *buffers):
                 at += os.pwrite(self._fd, part, at)
             self._note(label, len(head))
 
@@ -91,11 +98,10 @@ class Shelf:
             chosen.append((*place, first, first := min(place[0].last, last)))
         found = []
         for label, at, start, stop in chosen:
-            buffers, checksum = [bytearray(size) for size in label.sizes], 0
+            buffers = [sys.modules["numpy"].empty(size, "u1") for size in label.sizes]
             for buffer in buffers:
                 at += os.preadv(self._fd, [buffer], at)
-                checksum = zlib.crc32(buffer, checksum)
-            if checksum != label.checksum:
+            if _sum(buffers) != label.checksum:
                 self._empty()
                 return None
             found.append((pickle.loads(label.value, buffers=buffers), start - label.first, stop - label.first))

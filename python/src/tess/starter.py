@@ -95,7 +95,7 @@ def _prepare(own: set[str]) -> bool:
             pickle.dumps(sys.modules["awkward"].Array([0]))
     except Exception:  # the program meets it itself, if it needs that module
         return False
-    modules.own_imported()  # which remembers what is installed
+    modules.shared.update(sys.modules.keys() - modules.own_imported().keys())
     sent = {name.partition(".")[0] for name in os.listdir()}
     return (_tops() - own).isdisjoint({*barred, *sent}) and threading.active_count() == 1
 

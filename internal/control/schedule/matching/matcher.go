@@ -127,7 +127,7 @@ func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
 	if finishing := p.Machine.Finishing; finishing != nil && (!j.OfCutJob() || !finishing(j.Task.ID)) {
 		return false
 	}
-	return !u.Capped && (p.Only == nil || p.Only == u) && !m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, r)
+	return j.Task.KeptUntil <= m.Now && !u.Capped && (p.Only == nil || p.Only == u) && !m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, r)
 }
 
 // choose returns the job that p should start now, if any.

@@ -29,6 +29,8 @@ type Task struct {
 	LongestRun float64
 	moved      []uint32           // the last few jobs that were asked to move to a better machine
 	long       map[uint32]float32 // the lengths of jobs that have proved long and been cut, by their numbers
+
+	KeptUntil float64 // when its jobs may have other slots than those that its user holds
 }
 
 // SmallTask is the most jobs that a small task has.
