@@ -96,8 +96,9 @@ def test_a_shelf_gives_nothing_that_is_damaged_or_incomplete(monkeypatch):
     monkeypatch.setattr(Shelf, "file", None)
     monkeypatch.setattr(Shelf, "room", 0)
     Shelf.provide(20_000)
+    shelf = Shelf.open()
     for first in (0, 1000, 2000):  # the last does not fit
-        (shelf := shelf if first else Shelf.open()).put("k", first, first + 1000, np.arange(first, first + 1000))
+        shelf.put("k", first, first + 1000, np.arange(first, first + 1000))
     assert [one[a:b].tolist() for one, a, b in Shelf.open().get("k", 999, 1002)] == [[999], [1000, 1001]]
     assert Shelf.open().get("k", 1500, 2001) is None
     whole = os.pread(Shelf.file.fileno(), 20_000, 0)

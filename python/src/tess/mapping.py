@@ -250,7 +250,7 @@ def map(
         check: Have `result()` repeat a few ranges in a fork of this process, for about two seconds at most, and refuse
             if a job's answer differs. A number allows so many seconds, and asks for a warning if they do not do.
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
-        imports: Further slow modules that a worker may import once, and share with its forks, as it does numpy and uproot.
+        imports: Further slow modules that a worker may import once for all its forks, as it does numpy and uproot.
             They must start no thread and draw no random number as they are imported.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.

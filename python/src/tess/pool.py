@@ -69,7 +69,8 @@ class Pool:
         if refused := ", ".join(sorted(options.keys() & _OF_WORKERS)):
             raise UsageError(f"a pool's workers are all alike, so give {refused} to tess.Pool")
         send = [*parcel.paths(self._options.get("send")), *parcel.paths(options.get("send"))]
-        return mapping.map(fn, *arguments, **self._code | self._options | {"preview": False} | options | {"send": send})
+        options = {"preview": False, **self._code, **self._options, **options, "send": send}
+        return mapping.map(fn, *arguments, **options)
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """This is `tess.Executor.submit` on the pool's slots."""

@@ -84,7 +84,7 @@ class Shelf:
         self._has_served |= self._end == 0  # so that it is emptied only once
         if self._end + size <= self.room:
             at = self._end
-            for part in (_HEAD.pack(len(head), _sum([head])), head, *buffers):
+            for part in (memoryview(_HEAD.pack(len(head), _sum([head])) + head), *buffers):
                 at += os.pwrite(self._fd, part, at)
             self._note(label, len(head))
 

@@ -84,7 +84,7 @@ def _date(path: str) -> int:
 
 
 def _prepare(own: set[str]) -> bool:
-    """Import what the task names. Return whether a fork can stand for a new process, which would have the `own` modules."""
+    """Import what the task names. Return whether a fork can stand for a new process, which has the `own` modules."""
     vars(zipimport)["_zip_directory_cache"].clear()  # the application is another task's
     importlib.invalidate_caches()
     wanted, barred = json.loads(parcel.read(parcel.IMPORTS))
