@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	keys "example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica/disk"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/pebbleio"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -105,7 +107,7 @@ func BenchmarkAgedGrid(b *testing.B) {
 // openBackup returns the grid's state.
 func openBackup(b *testing.B, g *gridtest.Grid) *pebble.DB {
 	g.Run("admin", "backup", "young")
-	db := must(pebble.Open(b.TempDir(), &pebble.Options{DisableWAL: true, MemTableSize: 64 << 20, L0StopWritesThreshold: 1000, DisableAutomaticCompactions: true}))
+	db := must(pebble.Open(b.TempDir(), &pebble.Options{DisableWAL: true, MemTableSize: 64 << 20, L0StopWritesThreshold: 1000, DisableAutomaticCompactions: true, Logger: pebbleio.Logger{To: slog.New(slog.DiscardHandler)}}))
 	b.Cleanup(func() { db.Close() })
 	must(disk.Scan(bytes.NewReader(must(os.ReadFile(filepath.Join(g.Work, "young")))), func(key, value []byte) error { return db.Set(key, value, pebble.NoSync) }))
 	return db

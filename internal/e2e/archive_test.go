@@ -113,4 +113,17 @@ func TestATaskWhoseRecordsHaveMovedToTheStoresServesAsBefore(t *testing.T) {
 		t.Errorf("the retry printed %q", log)
 	}
 	d.comesToPass()
+
+	// With every copy lost, and no leader that remembers them, the check names the task, which can still be removed.
+	stores := named(g, "store")
+	wipe(t, g, stores...)
+	startNodes(t, g, stores...)
+	for _, name := range members {
+		g.Kill(name)
+		startNodes(t, g, name)
+		awaitVoting(g, name)
+	}
+	d.comesToSay("no store has the records of some jobs of these tasks", "grid", "--check")
+	refuses(t, g, "or lost", "jobs", first.task)
+	g.Run("rm", first.task)
 }

@@ -45,6 +45,8 @@ const (
 
 // A grid has a centre, where its users are too, and regions behind long links.
 type grid struct {
+	pulse *time.Ticker // by which the watchdog sees time pass
+
 	dir   string
 	seed  uint64
 	disks *simdisk.Disks
@@ -216,7 +218,7 @@ func (g *grid) start(m *machine) {
 	run := func() error { return g.serve(ctx, m, host) }
 	if m.Role == localgrid.Pilot {
 		p := must(pilot.New(pilot.Config{
-			Invitation: g.invitation(m), Network: host, StandIn: g.newRunner, Dir: m.dir, Name: m.Name, Host: m.Name, Notice: notice, AnyUser: true, Unguarded: true, Unbarred: true,
+			Invitation: g.invitation(m), TokenFile: g.tokenFile(m)[1:], Network: host, StandIn: g.newRunner, Dir: m.dir, Name: m.Name, Host: m.Name, Notice: notice, AnyUser: true, Unguarded: true, Unbarred: true,
 			Lend: &api.Resources{Cores: uint32(g.slots), MemoryBytes: int64(g.slots) << 35, DiskBytes: int64(g.slots) << 34},
 		}))
 		m.lent, run = p, func() error { defer p.Close(); return p.Run(ctx) }

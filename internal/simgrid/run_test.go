@@ -69,12 +69,13 @@ func inside(t *testing.T, dir string, seed uint64, story func(*grid)) {
 	began := time.Now().Truncate(time.Hour).Add(time.Hour + time.Minute)
 	synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Until(began))
+		g := newGrid(dir, seed, disks, history)
+		g.pulse = time.NewTicker(time.Second)
 		go func() {
-			for range time.Tick(time.Second) {
+			for range g.pulse.C {
 				seconds.Add(1)
 			}
 		}()
-		g := newGrid(dir, seed, disks, history)
 		story(g)
 		fmt.Println(passed, time.Since(began).Round(time.Second), g.summary())
 		ended <- struct{}{}
