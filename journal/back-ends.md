@@ -156,3 +156,18 @@ It is replaced after `join_within`, unless backfill may yet shorten it, and in a
 | Lowered limits | Whole jobs are cancelled, the newest first. Their pilots get notice. |
 
 A shared budget starts nothing here until it grants the fewest nodes at once.
+
+## ARC
+
+The back end speaks version 1.0 of the REST interface. It was checked against excerpts of the specification and the server's source in 6.17 and, in part, 7, and run against Debian's 6.17 on loopback, with a mock of an OAuth provider.
+ARC 7, a real proxy certificate and a real batch system behind ARC are untried. HTCondor's grid universe can reach ARC too, but would have needed a schedd beside each factory.
+
+| What the server does | So the back end |
+|---|---|
+| Its JSON writes a list of one as no list. | Speaks XML. |
+| It lists ids, of every job of the identity. | Looks each new id up once. A file of ids would have missed a job whose submission was cut off. |
+| A job's state comes from a file that is rewritten once a minute at best. | Learns of ends from the list's `state` filter, which is fresh. I saw this only when the first test stalled. |
+| Until that file exists, a queued job is `RUNNING`. | Counts it as pending, or `join_within` would stop pilots that only wait. |
+| It keeps descriptions. | Uploads the script, which has the site's token. |
+
+The `fork` back end signals only its own wrapper when a job is killed, so the pilot got no notice. `peers/arc.sh` has it signal the whole job, as a batch system does.

@@ -18,7 +18,7 @@ func newFactoryCommand() *cobra.Command {
 		Long: `Keep as many pilots coming at a site as the grid can feed there. The site's file has these keys:
 
   join         the site's token, or @FILE
-  backend      local, slurm, htcondor, kubernetes, ec2 or commands
+  backend      local, slurm, htcondor, arc, kubernetes, ec2 or commands
   max_pilots, max_cores    the most that may exist, waiting or running; one is needed
   max_pending  the most that may be waiting to join (no limit)
   budget       limit, pilot_hour, egress_per_gb, per: day or month (all time); needed for ec2
@@ -26,6 +26,7 @@ func newFactoryCommand() *cobra.Command {
                program (this one; auto fetches it), token_file, proxy, setup, args
   slurm        account, partition, qos, min_time, nodes, options
   htcondor     ce, token_file, submit
+  arc          ce, queue, runtime_environments, ca, and token_file, oauth or certificate_file
   kubernetes   server, ca_file, token_file, namespace, image, pod, container
   ec2          region, endpoint, credentials, image, instance_type or instance_types, subnet or subnets,
                security_groups, launch_template

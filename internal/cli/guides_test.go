@@ -35,7 +35,7 @@ func TestTheGuidesExamplesParse(t *testing.T) {
 		return path
 	}
 	invitation, ca := exampleSite(t)
-	for name, text := range map[string]string{"site.token": invitation, "cluster-ca.pem": ca, "aws.keys": "key secret", "desy.jwt": "token", "account.token": "token"} {
+	for name, text := range map[string]string{"site.token": invitation, "cluster-ca.pem": ca, "aws.keys": "key secret", "desy.jwt": "token", "arc.jwt": "token", "account.token": "token"} {
 		write(name, text)
 	}
 	pages, _ := filepath.Glob("../../docs/*/*.md")

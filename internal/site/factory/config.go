@@ -24,7 +24,7 @@ type Config struct {
 	Name    string `yaml:"name"`    // tells apart the factories of one site (default the back end's name)
 	Dir     string `yaml:"dir"`     // the folder for the factory's records and its pilots' logs (default `tess-factory`)
 	Proxy   string `yaml:"proxy"`   // the proxy through which the factory reaches the grid
-	Backend string `yaml:"backend"` // `local`, `slurm`, `htcondor`, `kubernetes`, `ec2` or `commands`
+	Backend string `yaml:"backend"` // `local`, `slurm`, `htcondor`, `arc`, `kubernetes`, `ec2` or `commands`
 	Metrics string `yaml:"metrics"` // the address at which to serve metrics for Prometheus
 
 	// A limit that is left out is nil. One of 0 lets nothing start.
@@ -41,6 +41,7 @@ type Config struct {
 	Pilot      PilotConfig               `yaml:"pilot"`      // what one pilot is like
 	Slurm      *backend.SlurmConfig      `yaml:"slurm"`      // for `backend: slurm`
 	HTCondor   *backend.HTCondorConfig   `yaml:"htcondor"`   // for `backend: htcondor`
+	ARC        *backend.ARCConfig        `yaml:"arc"`        // for `backend: arc`
 	Kubernetes *backend.KubernetesConfig `yaml:"kubernetes"` // for `backend: kubernetes`
 	EC2        *backend.EC2Config        `yaml:"ec2"`        // for `backend: ec2`
 	Commands   *backend.CommandsConfig   `yaml:"commands"`   // for `backend: commands`
@@ -64,12 +65,12 @@ type PilotConfig struct {
 	Memory      units.Size     `yaml:"memory"`      // the memory that it lends
 	Disk        units.Size     `yaml:"disk"`        // the disk that it lends
 	Scratch     string         `yaml:"scratch"`     // the folder for that disk on the worker; without it, the back end is asked for the disk
-	Time        units.Duration `yaml:"time"`        // how long it may run, `setup` included; Slurm and budgets need this
+	Time        units.Duration `yaml:"time"`        // how long it may run, `setup` included; Slurm, ARC and budgets need this
 	Idle        units.Duration `yaml:"idle"`        // it ends after this long with no work (default four cycles)
 	Notice      units.Duration `yaml:"notice"`      // how much warning the site gives before it takes a machine back (default 30s)
 	Tags        []string       `yaml:"tags"`        // tags that jobs can `--require`
 	Reclaimable bool           `yaml:"reclaimable"` // whether the site may take the machine back (default true)
-	Program     string         `yaml:"program"`     // the path of tess on the worker, or `auto` to fetch it from the grid (default the factory's own path; `auto` for HTCondor and Kubernetes)
+	Program     string         `yaml:"program"`     // the path of tess on the worker, or `auto` to fetch it from the grid (default the factory's own path; `auto` for HTCondor, ARC and Kubernetes)
 	TokenFile   string         `yaml:"token_file"`  // a file on the worker with the site's token, so that the pilot's script need not hold it
 	Proxy       string         `yaml:"proxy"`       // the proxy or gateway through which it reaches the grid
 	Setup       string         `yaml:"setup"`       // shell commands to run before it starts
@@ -164,6 +165,8 @@ func (c *Config) backend(ctx context.Context, job backend.Job) (backend.Backend,
 		return slurm, nil
 	case "htcondor":
 		return backend.HTCondor{Job: job, Config: *c.HTCondor}, nil
+	case "arc":
+		return backend.NewARC(job, *c.ARC)
 	case "kubernetes":
 		return backend.NewKubernetes(job, *c.Kubernetes)
 	case "commands":

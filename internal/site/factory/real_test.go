@@ -151,3 +151,15 @@ func TestOneTaskRunsOnRealSlurmAndHTCondorWithPilotsThatBringThemselves(t *testi
 	s.finishes(task, jobs)
 	s.awaitProblem("site r1-s0 is failing: its pilots cannot be listed")
 }
+
+func TestATaskFinishesOnRealARCThroughKillsAndCrashes(t *testing.T) {
+	t.Parallel()
+	ce := peertest.ARC(t)
+	s := newSite(t, ce.Dir, fmt.Sprintf(`backend: arc
+max_cores: 7
+pilot: {cores: 2, memory: 4GiB, time: 2h, idle: 5s, notice: 500ms, program: %s/tess, args: [--pin-cores, --network, grid-only]}
+arc: {ce: %q, ca: %s, oauth: {token_url: %q, client_id: factory, secret_file: %s}}`, ce.Dir, ce.Address(), ce.CA, ce.TokenURL, ce.SecretFile), plain)
+	s.survives(3, ce.Live, ce.Kill)
+	s.start()
+	s.Eventually("ended jobs to be cleaned", func() bool { return len(ce.Jobs()) == 0 })
+}

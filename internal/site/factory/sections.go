@@ -3,6 +3,7 @@ package factory
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
 	"encoding/json"
 	"net/url"
 	"os/exec"
@@ -22,7 +23,7 @@ func (l *loader) site() {
 		given bool
 		check func()
 	}{
-		{"local", false, l.local}, {"slurm", l.Slurm != nil, l.slurm}, {"htcondor", l.HTCondor != nil, l.htcondor},
+		{"local", false, l.local}, {"slurm", l.Slurm != nil, l.slurm}, {"htcondor", l.HTCondor != nil, l.htcondor}, {"arc", l.ARC != nil, l.arc},
 		{"kubernetes", l.Kubernetes != nil, l.kubernetes}, {"ec2", l.EC2 != nil, l.ec2}, {"commands", l.Commands != nil, l.commands},
 	} {
 		if section.name == l.Backend {
@@ -32,7 +33,7 @@ func (l *loader) site() {
 			l.need(!section.given, section.name, "is given, but the backend is %s", l.Backend)
 		}
 	}
-	l.need(known, "backend", "must be local, slurm, htcondor, kubernetes, ec2 or commands, which has presets for PBS and LSF")
+	l.need(known, "backend", "must be local, slurm, htcondor, arc, kubernetes, ec2 or commands, which has presets for PBS and LSF")
 }
 
 // secret checks a key that may name a file on this machine, which holds so many words.
@@ -83,6 +84,31 @@ func (l *loader) htcondor() {
 	for _, line := range h.Submit {
 		l.need(matches(`\s*\+?[\w.]+\s*=(.*[^\\\s])? *`, line), "htcondor.submit", "has %q, which is not one line of the form KEY = VALUE", line)
 	}
+}
+
+func (l *loader) arc() {
+	l.ARC = cmp.Or(l.ARC, &backend.ARCConfig{})
+	l.Pilot.Program = cmp.Or(l.Pilot.Program, autoProgram)
+	a, before := l.ARC, len(l.problems)
+	l.need(matches(`[\w.-]+(:\d+)?|https://[^\s?#@]+`, a.CE), "arc.ce", "must be HOST, HOST:PORT or a URL with https")
+	l.need(l.Pilot.Time > 0, "pilot.time", "must say how long a pilot may run, or its queue would end it unawares")
+	ways := slices.DeleteFunc([]bool{a.TokenFile != "", a.OAuth != nil, a.CertificateFile != ""}, func(given bool) bool { return !given })
+	l.need(len(ways) == 1, "arc", "needs one of token_file, oauth and certificate_file")
+	l.secret("arc.token_file", &a.TokenFile, "a token", 1)
+	if c := a.OAuth; c != nil {
+		l.need(matches(`https://\S+`, c.TokenURL) && c.ClientID != "" && c.SecretFile != "", "arc.oauth", "needs a token_url with https, a client_id and a secret_file")
+		l.secret("arc.oauth.secret_file", &c.SecretFile, "the client's secret", 1)
+	}
+	if a.CertificateFile != "" {
+		a.CertificateFile = l.resolve("arc.certificate_file", a.CertificateFile)
+		_, err := tls.LoadX509KeyPair(a.CertificateFile, a.CertificateFile)
+		l.need(err == nil, "arc.certificate_file", "must hold a certificate and its key, with no password: %v", err)
+	}
+	if a.CA != "" {
+		a.CA = l.resolve("arc.ca", a.CA)
+	}
+	_, err := backend.NewARC(backend.Job{}, *a)
+	l.need(err == nil || len(l.problems) > before, "arc.ca", "is no good: %v", err)
 }
 
 func (l *loader) kubernetes() {

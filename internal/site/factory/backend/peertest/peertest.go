@@ -1,4 +1,4 @@
-// Package peertest runs a real Slurm, HTCondor or Kubernetes API server on loopback for a test, through the scripts in peers/.
+// Package peertest runs a real Slurm, HTCondor, ARC or Kubernetes API server on loopback for a test, through the scripts in peers/.
 package peertest
 
 import (
@@ -102,7 +102,7 @@ C_GAHP_WORKER_THREAD_LOG = $(LOG)/CGAHPWorkerLog
 C_GAHP_WORKER_THREAD_LOCK = $(LOG)/CGAHPWorkerLock`)
 }
 
-// Address is that of HTCondor's collector, or of the API server.
+// Address is that of HTCondor's collector, of ARC, or of the API server.
 func (c *Cluster) Address() string { return fmt.Sprint("127.0.0.1:", c.port) }
 
 // Command runs argv as the cluster's user, in the very process that it starts.
