@@ -25,6 +25,7 @@ func newRoleCommand(role api.Role, short string, o *node.Options, run func(conte
 		Short: short,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			o.SpareCores = true
 			n, err := node.Start(cmd.Context(), role, *o)
 			if err == nil {
 				defer n.Close()

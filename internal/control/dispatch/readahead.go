@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/platform/cores"
 )
 
 // jobsPerReader is how many jobs make another goroutine worth its start.
@@ -22,7 +22,7 @@ const jobsPerReader = 16
 func beside(n int, do func(i int)) (wait func()) {
 	var next atomic.Int64
 	var working sync.WaitGroup
-	for range min(n, max(runtime.GOMAXPROCS(0)/2, 1)) {
+	for range min(n, max(cores.Most()/2, 1)) {
 		working.Go(func() {
 			defer func() { _ = recover() }()
 			for i := next.Add(1); i <= int64(n); i = next.Add(1) {
@@ -111,7 +111,7 @@ func (g *generation) readAhead(ids []schedule.JobID, found func(i int, j *queue.
 	slices.SortFunc(wanted, func(a, b int) int {
 		return cmp.Or(cmp.Compare(ids[a].Task, ids[b].Task), cmp.Compare(ids[a].Job, ids[b].Job))
 	})
-	chunks := slices.Collect(slices.Chunk(wanted, min(max(jobsPerReader, 2*len(wanted)/runtime.GOMAXPROCS(0)), maxOps)))
+	chunks := slices.Collect(slices.Chunk(wanted, min(max(jobsPerReader, 2*len(wanted)/cores.Most()), maxOps)))
 	return beside(len(chunks), func(chunk int) {
 		_ = g.Log.View(func(db pebble.Reader) (err error) {
 			var v *queue.View

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/cores"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
@@ -87,7 +87,7 @@ func newApplicant(name string) *applicant {
 func newAdmission() *admission {
 	return &admission{
 		work: semaphore.NewWeighted(workBudget), huge: semaphore.NewWeighted(1), large: semaphore.NewWeighted(largeAtOnce), listing: semaphore.NewWeighted(largeAtOnce),
-		acting: semaphore.NewWeighted(longActions), browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), reading: map[*body]bool{}, users: map[string]*applicant{},
+		acting: semaphore.NewWeighted(longActions), browsing: semaphore.NewWeighted(int64(max(cores.Most()/4, 2))), reading: map[*body]bool{}, users: map[string]*applicant{},
 	}
 }
 

@@ -5,12 +5,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"example.org/tess/internal/platform/cores"
 )
 
 // A cache can serve what it has lately served, over the share of its busiest part that this took: its disks, its flash, its cores or its network cards.
@@ -91,8 +92,8 @@ func (c *Cache) measure(ctx context.Context) error {
 		took, bytes, processor, disks := time.Since(then), c.counters.served.Load()-served, processorSeconds()-used, c.Blocks.Busy()
 		then, served, used = then.Add(took), served+bytes, used+processor
 		if took < 4*period { // or the process was frozen
-			cores := min(processor, worstCost*float64(bytes)) / float64(runtime.GOMAXPROCS(0))
-			c.speed.add(took.Seconds(), float64(bytes), max(disks.Seconds(), cores), c.node.Directory().Lease())
+			busy := min(processor, worstCost*float64(bytes)) / float64(cores.Most())
+			c.speed.add(took.Seconds(), float64(bytes), max(disks.Seconds(), busy), c.node.Directory().Lease())
 		}
 	}
 }

@@ -7,14 +7,15 @@ package diskturns
 import (
 	"context"
 	"io"
-	"runtime"
+
+	"example.org/tess/internal/platform/cores"
 )
 
 // Turns has a token for each call under way. Those who wait are served in order.
 type Turns chan struct{}
 
 // New returns enough turns for a server's own disk: to keep an array of disks busy, and every core when the bytes are in memory.
-func New() Turns { return make(Turns, max(64, 2*runtime.GOMAXPROCS(0))) }
+func New() Turns { return make(Turns, max(64, 2*cores.Most())) }
 
 // TryTake takes a turn if one is free.
 func (t Turns) TryTake() bool {

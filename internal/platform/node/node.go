@@ -39,6 +39,8 @@ type Options struct {
 	Log        *slog.Logger
 	// StartAgain, if set, is called in place of the function of that name, for a node that shares its process.
 	StartAgain func() error
+	// SpareCores is for a node that has its process to itself: see package cores. That begins with Serve, when databases have been sized.
+	SpareCores bool
 }
 
 // A Node is a server that has joined the grid.
@@ -63,6 +65,7 @@ type Node struct {
 	witness        *witness
 	callers        callers
 	startAgain     func() error
+	spareCores     bool
 	saver          saver // of the identity
 	capacity       int64
 	found          *api.ServerFolder // of a store, at its start
@@ -88,7 +91,7 @@ type credentials struct {
 // The caller adds its handlers, calls Serve, and finally Close.
 func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	n := &Node{
-		Role: role, Dir: o.Dir, Log: o.Log, capacity: o.Capacity, startAgain: o.StartAgain,
+		Role: role, Dir: o.Dir, Log: o.Log, capacity: o.Capacity, startAgain: o.StartAgain, spareCores: o.SpareCores,
 		Metrics: prometheus.NewRegistry(), Keys: auth.NewKeyring(nil), Mux: http.NewServeMux(),
 	}
 	if n.startAgain == nil {

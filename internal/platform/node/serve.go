@@ -21,6 +21,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/cores"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -128,6 +129,9 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 	})
 	for _, loop := range append(loops, n.watch, n.keepHistory, n.awaitChange, n.tryOwnAddress) {
 		g.Go(func() error { return loop(running) })
+	}
+	if n.spareCores {
+		g.Go(func() error { cores.Spare(running); return nil })
 	}
 	n.Log.Info("serving", "role", n.Role.Word(), "address", n.Address)
 	if err := g.Wait(); ctx.Err() == nil {
