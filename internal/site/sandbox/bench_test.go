@@ -16,6 +16,7 @@ func BenchmarkTracing(b *testing.B) {
 		{"trivial", []string{"/bin/true"}},
 		{"10000-writes", []string{"sh", "-c", "dd if=/dev/zero of=/tmp/out bs=1 count=5000 2>&-"}},
 		{"10000-lines", []string{"awk", "BEGIN { for (i = 0; i < 10000; i++) { print i; fflush() } }"}},
+		{"10000-reads", []string{"sh", "-c", "head -c 32M /dev/zero >/tmp/in; for i in $(seq 10); do dd if=/tmp/in of=/dev/null bs=32K 2>&-; done"}},
 		{"pipeline", []string{"sh", "-c", "seq 1000000 | awk '{ print $1 }' | grep 7 >out"}},
 	} {
 		for _, untraced := range []bool{true, false} {

@@ -102,6 +102,7 @@ func numbers() map[string][4]int {
 		"rt_sigtimedwait":        {128, 177, 137, 177},
 		"rt_sigtimedwait_time64": {-1, 421, -1, 421},
 		"rt_tgsigqueueinfo":      {297, 335, 240, 363},
+		"sched_getaffinity":      {204, 242, 123, 242},
 		"sched_setaffinity":      {203, 241, 122, 241},
 		"semget":                 {64, 393, 190, 299},
 		"semtimedop":             {220, -1, 192, 312},

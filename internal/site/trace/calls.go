@@ -20,6 +20,8 @@ type call struct {
 	scope scope // which must be asked for
 	// awaits is set for those that may wait for the socket in their first argument.
 	awaits readiness
+	// parts is set for those that show a thread's cores, or hand them on: see together.
+	parts bool
 	// enter, if set, runs before the call, and reports whether its result matters.
 	enter func(*tracer, *thread) bool
 	// leave, if set, gets the result, which is negative for an error.
@@ -42,7 +44,7 @@ func (s scope) covers(o scope) bool {
 
 //nolint:gochecknoglobals // they are built once
 var calls = sync.OnceValue(func() []call {
-	return slices.Concat(cachedCalls(), fileCalls(), usedCalls(), verifyCalls(), timeoutCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls())
+	return slices.Concat(cachedCalls(), fileCalls(), usedCalls(), verifyCalls(), timeoutCalls(), signalCalls(), waitCalls(), objectCalls(), debuggerCalls(), limitCalls(), togetherCalls())
 })
 
 // filter stops at the scope's calls, and tells the tracer the index of each.
@@ -93,6 +95,9 @@ func (t *tracer) called(th *thread) bool {
 	if errors.Is(err, unix.EIO) {
 		t.refusal = fmt.Errorf("PTRACE_GET_SYSCALL_INFO, which came with Linux 5.3: %w", err)
 		t.abandon()
+	}
+	if int(info.index) >= len(calls()) || calls()[info.index].parts {
+		t.together.part()
 	}
 	if err == nil && t.Companion != nil && !t.accompany(th, info, seccomp.Narrow(info.arch)) {
 		return true

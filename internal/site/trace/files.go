@@ -56,8 +56,8 @@ func fileCalls() []call {
 		{names: strings.Fields("open"), leave: opens(plain, func(th *thread) int { return th.int(1) })},
 		{names: strings.Fields("openat"), leave: opens(at, func(th *thread) int { return th.int(2) })},
 		{names: strings.Fields("openat2"), leave: opens(at, func(th *thread) int { return int(peek[uint64](th, th.args[2])) })},
-		{names: strings.Fields("execve"), enter: executes(plain), leave: names(found, plain)},
-		{names: strings.Fields("execveat"), enter: executes(at), leave: names(found, at)},
+		{names: strings.Fields("execve"), parts: true, enter: executes(plain), leave: names(found, plain)},
+		{names: strings.Fields("execveat"), parts: true, enter: executes(at), leave: names(found, at)},
 		{names: strings.Fields("creat mkdir mknod truncate truncate64"), leave: names(written, plain)},
 		{names: strings.Fields("mkdirat mknodat"), leave: names(written, at)},
 		{names: strings.Fields("symlink"), leave: links(place{cwd, 1})},
@@ -75,7 +75,7 @@ func fileCalls() []call {
 		{names: strings.Fields("utime utimes"), enter: setsDate(1)},
 		{names: strings.Fields("futimesat utimensat utimensat_time64"), enter: setsDate(2)},
 
-		{names: strings.Fields("io_uring_setup"), leave: setsUp("io_uring", true)},
+		{names: strings.Fields("io_uring_setup"), parts: true, leave: setsUp("io_uring", true)},
 		{names: strings.Fields("io_setup"), leave: setsUp("the kernel's asynchronous I/O", false)},
 	}
 }
@@ -184,6 +184,9 @@ func opens(p place, flags func(*thread) int) func(*tracer, *thread, int64) {
 		}
 		if t.named(th, kind, p, result); result >= 0 && t.lists() {
 			t.listOpen(th, int(result))
+		}
+		if result >= 0 {
+			t.together.opened(th, int(result))
 		}
 		if result >= 0 && flags(th)&unix.O_DIRECT != 0 {
 			t.keepCached(th, int(result))

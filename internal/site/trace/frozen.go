@@ -99,6 +99,7 @@ func (r *Run) resume() {
 }
 
 func (t *tracer) beginFreeze() {
+	t.together.part()
 	t.frozen = &Frozen{Await: t.await, t: t, held: map[int]bool{}}
 }
 

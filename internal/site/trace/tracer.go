@@ -39,6 +39,7 @@ type tracer struct {
 
 	inherited map[int]unix.Rlimit
 	counted   [Kinds]time.Time // when each was last told
+	together  together
 	signals
 	debugging
 }
@@ -71,7 +72,7 @@ type thread struct {
 func newTracer(opts Options, p Program) *tracer {
 	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
 	t.scope = scope{sleeps: opts.Companion != nil, objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != "", clones: mayClone(p.Dir)}
-	t.began, t.places = time.Now(), map[string]*placeState{}
+	t.began, t.places, t.together.mayCopy = time.Now(), map[string]*placeState{}, map[int]pin{}
 	t.findSoftware()
 	for _, name := range opts.Searched {
 		t.follow(t.self, name, true)
@@ -129,6 +130,7 @@ func (t *tracer) meet(id int) *thread {
 	if th == nil {
 		th = &thread{id: id}
 		t.threads[id] = th
+		t.together.born(id)
 		if !errors.Is(unix.Tgkill(id, id, 0), unix.ESRCH) {
 			th.process = t.newProcess(id)
 		}
@@ -140,6 +142,7 @@ func (t *tracer) meet(id int) *thread {
 func (t *tracer) stopped(id int, status unix.WaitStatus) {
 	const atResult = unix.SIGTRAP | 0x80
 	th, signal := t.meet(id), status.StopSignal()
+	t.together.stops(id, signal == atResult || status>>16 == unix.PTRACE_EVENT_SECCOMP)
 	request, pass := unix.PTRACE_CONT, syscall.Signal(0)
 	if event := status >> 16; t.SendInterrupted != nil && signal != atResult && (event == 0 || event == unix.PTRACE_EVENT_STOP) && wasSending(th) {
 		t.SendInterrupted(id)
@@ -162,6 +165,8 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 		}
 	case event == unix.PTRACE_EVENT_FORK || event == unix.PTRACE_EVENT_VFORK:
 		t.forked(th, event == unix.PTRACE_EVENT_VFORK)
+	case event == unix.PTRACE_EVENT_CLONE:
+		t.cloned(th)
 	case event == unix.PTRACE_EVENT_EXEC:
 		t.replaced(th)
 	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP:
@@ -181,6 +186,7 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 	if th.call != nil || th.unmuted != nil || th.shared != nil {
 		request = unix.PTRACE_SYSCALL
 	}
+	t.together.goesOn(id)
 	_ = ptrace(request, id, 0, uintptr(pass))
 }
 
@@ -197,6 +203,14 @@ func (t *tracer) forked(parent *thread, waits bool) {
 		if t.Companion != nil {
 			t.Companion.Forked(parent.id, int(child))
 		}
+	}
+}
+
+// cloned unpins a new thread, unless that has stopped before its maker.
+func (t *tracer) cloned(maker *thread) {
+	var child uint64
+	if len(t.together.mayCopy) > 0 && fetch(unix.PTRACE_GETEVENTMSG, maker.id, 0, &child) == nil && t.threads[int(child)] == nil {
+		t.together.born(int(child))
 	}
 }
 
@@ -224,6 +238,7 @@ func (t *tracer) replaced(th *thread) {
 }
 
 func (t *tracer) gone(id int, status unix.WaitStatus) {
+	t.together.gone(id)
 	if th := t.threads[id]; th != nil && th.process != nil {
 		t.ended(th.process, status)
 	}
