@@ -95,10 +95,10 @@ func (s *splitter) frame(buf []byte) ([]byte, error) {
 
 // A lane reads its share of the frames, a run at a time. Each run reaches its connection in one write.
 type lane struct {
-	from            *splitter
-	conn            *dial.Batched // or nil
-	turn            func()        // waits until it may take more
-	buf, rest, wire []byte
+	from      *splitter
+	conn      *dial.Batched // or nil
+	turn      func()        // waits until it may take more
+	buf, wire []byte
 }
 
 func (s *splitter) lane(run int, conn *dial.Batched) *lane {
@@ -106,25 +106,21 @@ func (s *splitter) lane(run int, conn *dial.Batched) *lane {
 	return &lane{from: s, conn: conn, turn: func() {}, buf: make([]byte, size), wire: make([]byte, size+size/64)}
 }
 
-// Read relies on its caller having written all that it read before.
-func (l *lane) Read(p []byte) (n int, err error) {
-	if len(l.rest) == 0 {
-		if l.conn != nil {
-			if err := l.conn.Flush(); err != nil {
-				return 0, err
-			}
-		}
-		l.turn()
-		if l.rest, err = l.from.deal(l.buf); err != nil {
-			return 0, err
-		}
-		if l.conn != nil {
-			l.conn.Hold(l.wire)
+// next relies on its caller having written all that came before.
+func (l *lane) next() (run []byte, err error) {
+	if l.conn != nil {
+		if err := l.conn.Flush(); err != nil {
+			return nil, err
 		}
 	}
-	n = copy(p, l.rest)
-	l.rest = l.rest[n:]
-	return n, nil
+	l.turn()
+	if run, err = l.from.deal(l.buf); err != nil {
+		return nil, err
+	}
+	if l.conn != nil {
+		l.conn.Hold(l.wire)
+	}
+	return run, nil
 }
 
 // buffers is the memory of the joiners of one Server or Transport.
@@ -234,8 +230,11 @@ func (j *joiner) Read(p []byte) (int, error) {
 			}
 		}
 	}
-	n := copy(p, j.rest)
-	j.rest = j.rest[n:]
+	n := 0
+	for n < len(p) && (len(j.rest) > 0 || !j.ended && j.advance()) { // as many frames as are there
+		more := copy(p[n:], j.rest)
+		n, j.rest = n+more, j.rest[more:]
+	}
 	return n, nil
 }
 

@@ -288,6 +288,7 @@ type uploadLane struct {
 	upload *upload
 	conn   atomic.Pointer[dial.Batched]
 	frames *lane
+	rest   []byte // of the run that is being read
 }
 
 func (l *uploadLane) gotConn(info httptrace.GotConnInfo) {
@@ -297,17 +298,40 @@ func (l *uploadLane) gotConn(info httptrace.GotConnInfo) {
 	}
 }
 
-func (l *uploadLane) Read(p []byte) (int, error) {
+func (l *uploadLane) next() (run []byte, err error) {
 	if u := l.upload; l.frames == nil {
 		u.open.Store(true)
 		<-u.handed
 		if !u.striped.Load() {
-			return 0, io.EOF
+			return nil, io.EOF
 		}
 		l.frames = u.frames.lane(u.run, l.conn.Load())
 		l.frames.turn = u.pacer.join(queueDelay(l.conn.Load()))
 	}
-	return l.frames.Read(p)
+	return l.frames.next()
+}
+
+func (l *uploadLane) Read(p []byte) (n int, err error) {
+	if len(l.rest) == 0 {
+		l.rest, err = l.next()
+	}
+	n = copy(p, l.rest)
+	l.rest = l.rest[n:]
+	return n, err
+}
+
+// WriteTo lets net/http send a run as one chunk, and with no copy. By Read it would make two more records of TLS for each 32 KiB.
+func (l *uploadLane) WriteTo(w io.Writer) (total int64, err error) {
+	for run := l.rest; err == nil; run, err = l.next() {
+		n, err := w.Write(run)
+		if total += int64(n); err != nil {
+			return total, err
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return total, nil
+	}
+	return total, err
 }
 
 type endingBody struct {

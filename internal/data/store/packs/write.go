@@ -102,7 +102,7 @@ func (s *Store) receive(fill func(io.Writer) error) (string, error) {
 		return "", err
 	}
 	defer f.Close()
-	out := bufio.NewWriterSize(&flushingFile{file: f, turns: s.writes}, 256<<10)
+	out := bufio.NewWriterSize(&flushingFile{file: f, turns: s.writes}, 32<<10) // it gathers small files, and frames pass it uncopied
 	if err := fill(out); err != nil {
 		return name, err
 	}
