@@ -3,6 +3,7 @@ package forecast
 import (
 	"math"
 	"sort"
+	"sync"
 )
 
 // Times are counted in bins of their logarithms, each 18% longer than the last.
@@ -23,7 +24,8 @@ type shape struct {
 
 // shapes span those of a trace of ATLAS's analysis jobs. Each is log-normal, but for some jobs that are cut short and very few that run away.
 // In the last, a third of the jobs are of another kind, and far longer: a dozen like ones do not show that a task has none.
-var shapes = func() (all [spreads]shape) { //nolint:gochecknoglobals // a constant table
+var shapes = sync.OnceValue(func() *[spreads]shape { //nolint:gochecknoglobals // a constant table, which most processes never need
+	all := new([spreads]shape)
 	const short, runaway = 0.1, 0.0005
 	normal := func(x, deviation float64) float64 { return math.Erfc(x/deviation/math.Sqrt2) / 2 }
 	for k, s := range [spreads]struct{ usual, deviation, long float64 }{{0.15, 0.12, 0}, {0.35, 0.25, 0}, {0.3, 0.5, 0}, {0.1, 1, 0}, {0.1, 0.5, 0.3}} {
@@ -38,7 +40,7 @@ var shapes = func() (all [spreads]shape) { //nolint:gochecknoglobals // a consta
 		}
 	}
 	return all
-}()
+})
 
 // offset is where a bin lies in the tables of a shape whose median is another.
 func offset(bin, median int32) int32 { return min(max(bin-median, -reach), reach) + reach }
@@ -81,7 +83,7 @@ func (m *Model) fit(t *Task, variance float64) (shown lesson) {
 	high = min(high, low+medians-1)
 
 	var odds [medians][spreads]float64
-	best, usual := math.Inf(-1), m.logShares()
+	best, usual, shapes := math.Inf(-1), m.logShares(), shapes()
 	for median := low; median <= high; median++ {
 		off := float64(median) - t.centre
 		plain := -3 * math.Log1p(off*off/variance/3) // Student's, since an estimate may be off by any factor

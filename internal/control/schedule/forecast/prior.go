@@ -67,7 +67,7 @@ func (m *Model) expect(j Job) (median, variance float64) {
 // logShares returns the logarithms of the shapes' odds.
 func (p *prior) logShares() (logs [spreads]float64) {
 	for k := range logs {
-		logs[k] = math.Log(max(p.shares[k], 0) + 4*assumed*shapes[k].usual)
+		logs[k] = math.Log(max(p.shares[k], 0) + 4*assumed*shapes()[k].usual)
 	}
 	return logs
 }
