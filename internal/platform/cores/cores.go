@@ -2,10 +2,11 @@
 //
 // Whenever a goroutine becomes ready and one of Go's processors is idle, Go wakes a thread for it. One small message passes through
 // several goroutines, so it wakes several sleeping cores, and that costs more than its work does. With one processor they run in turn.
-// A blocked system call holds nothing up, since Go then gives the processor to another thread.
+// A blocked system call holds them up only briefly, since Go then gives the processor to another thread.
 //
 // So a process is narrow, with one processor, or wide, with all. It widens at the first look that finds it busy, and narrows
-// only after a calm time. A burst thus has one core for two looks at most. journal/waking-cores.md has the measurements.
+// only after a calm time. A burst of computing thus has one core for two looks at most.
+// journal/waking-cores.md has the measurements.
 package cores
 
 import (
@@ -20,11 +21,15 @@ import (
 
 const (
 	lookEvery = 50 * time.Millisecond
-	// A process is busy if it uses this much of a core. One that the machine starves cannot, and shows it by its waiting goroutines.
+	// A process is busy if it uses this much of a core, or if a goroutine is waiting for a processor on average over about meanOf looks.
+	// Only that shows one which the machine starves, or whose processor is held by many short calls to its disks.
 	busyShare = 0.75
-	crowd     = 16
-	// calmLooks in a row narrow it.
-	calmLooks = 10
+	meanOf    = 8
+	// calmLooks in a row narrow it. Work that waits only when it is narrow looks calm when it is wide, so each narrow time
+	// that is no longer than a trial doubles their number, up to mostDoublings times, and a longer one puts it back.
+	calmLooks     = 10
+	trial         = 2 * meanOf
+	mostDoublings = 6
 )
 
 //nolint:gochecknoglobals // a process has one scheduler
@@ -67,15 +72,25 @@ func Spare(ctx context.Context) {
 	}
 }
 
-// calm counts the looks since the process was last busy.
-type calm int
+type calm struct {
+	looks     int     // since the process was last busy
+	waiting   float64 // the mean
+	doublings int
+}
 
 // look takes the cores used since the last, and reports whether the process should be narrow.
 func (c *calm) look(used float64, waiting uint64) bool {
-	if *c = min(*c+1, calmLooks); used >= busyShare || waiting >= crowd {
-		*c = 0
+	c.waiting += (float64(min(waiting, meanOf+1)) - c.waiting) / meanOf
+	narrowFor := c.looks - calmLooks<<c.doublings
+	if c.looks++; used < busyShare && c.waiting < 1 {
+		return narrowFor+1 >= 0
 	}
-	return *c == calmLooks
+	if c.looks = 0; narrowFor > trial {
+		c.doublings = 0
+	} else if narrowFor >= 0 {
+		c.doublings = min(c.doublings+1, mostDoublings)
+	}
+	return false
 }
 
 func narrow() {

@@ -13,15 +13,44 @@ func TestOneBusyLookWidensAndOnlyACalmTimeNarrows(t *testing.T) {
 		"using a core": func(c *calm) bool { return c.look(0.9, 0) },
 		"starved":      func(c *calm) bool { return c.look(0.1, 100) },
 	} {
-		c := calm(calmLooks)
+		c := calm{looks: 100 * calmLooks, doublings: 1}
 		if busy(&c) {
 			t.Errorf("%s, it stays narrow", name)
 		}
 		for look := 1; look <= 2*calmLooks; look++ {
-			if narrow := c.look(0.3, 2); narrow != (look >= calmLooks) {
+			if narrow := c.look(0.3, 0); narrow != (look >= calmLooks) {
 				t.Errorf("%d calm looks after %s: narrow is %v", look, name, narrow)
 			}
 		}
+	}
+}
+
+func TestAShortQueueWidensOnlyIfItLasts(t *testing.T) {
+	c := calm{looks: calmLooks}
+	if !c.look(0.3, 3) {
+		t.Error("one look at three waiting goroutines has widened it")
+	}
+	for range meanOf {
+		c.look(0.3, 2)
+	}
+	if c.look(0.3, 2) {
+		t.Error("it stays narrow with two always waiting")
+	}
+}
+
+func TestWorkThatWaitsOnlyWhenNarrowIsSeldomNarrow(t *testing.T) {
+	const looks = 10_000
+	var c calm
+	narrow, narrowLooks := false, 0
+	for range looks {
+		var waiting uint64
+		if narrow {
+			waiting, narrowLooks = 2, narrowLooks+1
+		}
+		narrow = c.look(0.3, waiting)
+	}
+	if narrowLooks == 0 || narrowLooks > looks/50 {
+		t.Errorf("it was narrow for %d looks of %d", narrowLooks, looks)
 	}
 }
 
@@ -45,7 +74,7 @@ func TestAProcessHasAllItsProcessorsWhileBusyAndAtTheEnd(t *testing.T) {
 
 	burst, calmDown := context.WithCancel(ctx)
 	defer calmDown()
-	for range 2 * crowd {
+	for range 4 * meanOf {
 		go func() {
 			for burst.Err() == nil {
 				runtime.Gosched()
