@@ -13,7 +13,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/crossing"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/turn"
@@ -32,6 +34,7 @@ type returner struct {
 	sender
 	caches     *checkpoint.Client
 	stores     *storeclient.Client
+	crossings  *crossing.Turns
 	turns      chan struct{} // has a token for each output under way
 	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
 	spare      sync.Map      // by api.AttemptKey: the reports, as they were, of those that are stored and not yet settled
@@ -45,7 +48,7 @@ func (r *relay) returnSightings(ctx context.Context) error {
 	toCaches, toStores := &http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_CACHE)}, &http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}
 	defer toCaches.CloseIdleConnections()
 	defer toStores.CloseIdleConnections()
-	rt := &returner{relay: r, stores: storeclient.New(toStores, n.Directory), turns: make(chan struct{}, carriers)}
+	rt := &returner{relay: r, stores: storeclient.New(toStores, n.Directory), turns: make(chan struct{}, carriers), crossings: crossing.New(n.Role, n.Region, n.Directory)}
 	rt.stores.Region = n.Region
 	rt.caches = checkpoint.NewClient(liveness.NewClient(toCaches), rt.stores.HTTP(), n.Region, n.Directory)
 	defer rt.working.Wait()
@@ -176,7 +179,12 @@ func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), read, func(p *parcel.Parcel) (err error) {
+		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), read, func(p *parcel.Parcel) error {
+			ctx, done, err := rt.crossings.Await(ctx, rt.linked(), p.Size, func() {})
+			if err != nil {
+				return err
+			}
+			defer done()
 			stored, err = rt.stores.Put(ctx, report.GetParked().GetOutputCapability(), api.AttemptObject(report.GetId()), p)
 			return err
 		})
@@ -186,6 +194,14 @@ func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.
 			return stored, err
 		}
 	}
+}
+
+// linked names the region if its outputs' second copies cross its link.
+func (rt *returner) linked() string {
+	if placement.Apart(placement.Staying(rt.node.Directory().Servers(api.Role_ROLE_STORE, rt.node.Region))) {
+		return placement.Centre
+	}
+	return rt.node.Region
 }
 
 // headway is when carrying last got further, or began. It is nil if none has begun since the ledger was empty or the relay alone.

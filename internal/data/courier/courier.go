@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/crossing"
 	"example.org/tess/internal/data/destination"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
@@ -58,6 +59,7 @@ type Courier struct {
 	node      *node.Node
 	shelf     Shelf
 	peers     *liveness.Client
+	crossings *crossing.Turns
 	leader    api.OutputsClient
 	delivered prometheus.Counter
 
@@ -96,9 +98,9 @@ func (d *opened) look(ctx context.Context, patience time.Duration, do func(conte
 }
 
 // New returns the courier of a store, which reaches the others through peers.
-func New(n *node.Node, shelf Shelf, peers *liveness.Client) *Courier {
+func New(n *node.Node, shelf Shelf, peers *liveness.Client, crossings *crossing.Turns) *Courier {
 	return &Courier{
-		node: n, shelf: shelf, peers: peers, leader: api.NewOutputsClient(n.Control, dial.MatchmakerURL),
+		node: n, shelf: shelf, peers: peers, crossings: crossings, leader: api.NewOutputsClient(n.Control, dial.MatchmakerURL),
 		opened: map[[2]string]*opened{}, recalled: map[string]*recalled{},
 		delivered: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tess_store_delivered_bytes_total", Help: "Bytes of outputs copied to destinations, or found there.",
@@ -218,6 +220,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 		}
 		return r, nil
 	}
+	region := t.node.Region // whose link it crosses
 	if object, openErr := t.shelf.Open(ctx, id); openErr == nil {
 		defer object.Close()
 		defer func() {
@@ -230,6 +233,15 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 		}
 	} else if len(c.GetHolders()) == 0 || errors.Is(openErr, ErrMissing) {
 		return nil, openErr
+	} else {
+		region = cmp.Or(region, t.node.Directory().Node(c.GetHolders()[0]).GetRegion())
+	}
+	if t.folder != nil {
+		var done func()
+		if ctx, done, err = t.crossings.Await(ctx, region, c.GetStored().GetSize(), t.moved); err != nil {
+			return nil, err
+		}
+		defer done()
 	}
 	m, err := readHead(from, id.Hash)
 	if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -82,6 +83,11 @@ func (s *server) secondCopy(ctx context.Context, c shipment) (string, error) {
 
 // send returns the receipt of a peer or, if that one is late, of a faster one of the others.
 func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []*api.Node) (string, error) {
+	ctx, done, err := s.awaitLink(ctx, c, peer)
+	if err != nil {
+		return "", err
+	}
+	defer done()
 	var raced atomic.Bool
 	receipt, err := s.racer.Race(ctx, storeclient.Transfer{
 		From: s.Region, Size: c.size, Token: s.Token(auth.Store), Patience: s.patience(), LateAfter: storeclient.LateAfter(s.patience()),
@@ -95,6 +101,19 @@ func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []
 		s.countLater(c.id)
 	}
 	return string(receipt), err
+}
+
+// awaitLink has a copy take its turn on a link that it crosses, unless a commit waits for it.
+func (s *server) awaitLink(ctx context.Context, c shipment, peer *api.Node) (_ context.Context, done func(), err error) {
+	switch region := cmp.Or(s.Region, peer.GetRegion()); {
+	case peer.GetRegion() == s.Region:
+		return ctx, func() {}, nil
+	case c.mode == packs.Once:
+		ctx, done = s.crossings.Hurry(ctx, region, c.size)
+		return ctx, done, nil
+	default:
+		return s.crossings.Await(ctx, region, c.size, func() {})
+	}
 }
 
 // countLater has an object's copies counted once those that are on their way have landed, since it may have too many.

@@ -440,6 +440,8 @@ func (s *server) completeCopies(ctx context.Context, id packs.ID, size int64, ho
 	case policy.Copies == placement.Least:
 	case v == nil || v.policy != policy:
 		s.backlog.add(entry{id: id, lack: unknown})
+	case s.needsLink(policy, holders) && !s.crossings.Clear(s.Region, size): // it would be given up half sent, and its sender would look for a faster store
+		s.backlog.add(entry{id: id, lack: lackOf(placement.Staying(holders))})
 	default:
 		const bytesPerS = 20e6
 		ctx, giveUp := context.WithCancel(ctx)
@@ -449,6 +451,12 @@ func (s *server) completeCopies(ctx context.Context, id packs.ID, size int64, ho
 			s.backlog.add(*left)
 		}
 	}
+}
+
+// needsLink reports whether some holders' further copies must cross this store's link.
+func (s *server) needsLink(policy placement.Policy, holders []*api.Node) bool {
+	far := func(n *api.Node) bool { return n.GetRegion() != s.Region }
+	return s.Region != placement.Centre && !slices.ContainsFunc(holders, far) && len(s.Directory().Servers(api.Role_ROLE_STORE, s.Region)) < policy.Copies
 }
 
 // recheck adds to the backlog an object that a survey may have passed over while it arrived:

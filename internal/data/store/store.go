@@ -28,6 +28,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/courier"
+	"example.org/tess/internal/data/crossing"
 	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
@@ -53,19 +54,20 @@ type Config struct {
 
 type server struct {
 	*node.Node
-	cfg     Config
-	disk    packs.Disks
-	own     *packs.Store // the disk of its folder, which has all but the objects on further disks
-	tail    *tail.Server
-	peers   *liveness.Client
-	racer   *storeclient.Racer
-	client  *storeclient.Client // for plain callers
-	trees   memberTrees
-	recalls recalls
-	courier *courier.Courier
-	boot    string // random, so that peers notice each start
-	first   string // its generation at the start
-	sealed  string // the generation in which the last process stopped, if the disks are as it left them
+	cfg       Config
+	disk      packs.Disks
+	own       *packs.Store // the disk of its folder, which has all but the objects on further disks
+	tail      *tail.Server
+	peers     *liveness.Client
+	racer     *storeclient.Racer
+	client    *storeclient.Client // for plain callers
+	trees     memberTrees
+	recalls   recalls
+	courier   *courier.Courier
+	crossings *crossing.Turns
+	boot      string // random, so that peers notice each start
+	first     string // its generation at the start
+	sealed    string // the generation in which the last process stopped, if the disks are as it left them
 
 	view       atomic.Pointer[view]
 	surveyed   atomic.Pointer[view] // of the last survey to end
@@ -115,7 +117,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.racer, s.repairWarnings.Interval = storeclient.NewRacer(s.peers, s.patience), 10*time.Second
 	s.trees.members, s.tickets.rounds, s.guests.byID = map[string]member{}, map[string]round{}, map[packs.ID]guest{}
-	s.recalls.life = ctx
+	s.recalls.life, s.crossings = ctx, crossing.New(n.Role, n.Region, n.Directory)
 	s.probes, s.readings, s.tail = newRounds(), newRounds(), tail.Mount(n)
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.Restart(ctx, err)
@@ -144,7 +146,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(withOwner(s.acceptCopy)))), auth.Store, store)
 	n.Handle("POST "+copyPath, s.answer(s.whileWell(withOwner(s.passCopy))), auth.Store, store)
 	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.whileWell(s.holds)), auth.Store, store)
-	s.courier = courier.New(n, shelf{s}, s.peers)
+	s.courier = courier.New(n, shelf{s}, s.peers, s.crossings)
 	n.Handle("POST "+api.DeliverPath, s.answer(s.courier.Deliver), auth.Store, api.Role_ROLE_MATCHMAKER)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.Mux.HandleFunc("GET "+storeclient.ReadyPath, s.serveReady)

@@ -59,13 +59,23 @@ func Expect(ctx context.Context, bytes int64) context.Context {
 	return context.WithValue(ctx, expectKey{}, bytes)
 }
 
+type narrowKey struct{}
+
+// Narrow says that the path of requests made with ctx has room for only so many connections each.
+func Narrow(ctx context.Context, connections int64) context.Context {
+	return context.WithValue(ctx, narrowKey{}, connections)
+}
+
 // RoundTrip implements http.RoundTripper.
 func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	expected, _ := r.Context().Value(expectKey{}).(int64)
 	expected = max(expected, r.ContentLength)
 	lanes := int(min(expected/laneBytes, mostLanes))
+	if most, ok := r.Context().Value(narrowKey{}).(int64); ok {
+		lanes = int(min(int64(lanes), most))
+	}
 	switch {
-	case expected < Least:
+	case expected < Least || lanes < 2:
 		return t.next.RoundTrip(r)
 	case r.Method == http.MethodGet:
 		return t.download(r, lanes)
