@@ -57,6 +57,7 @@ type grid struct {
 	regions  map[string]*links
 	slots    int // of a pilot
 	config   client.Config
+	layout   *api.Layout
 	desk     *simnet.Host
 	admin    *client.Client
 	settling turn.Lock
@@ -139,7 +140,7 @@ func (g *grid) build(s shape) {
 	}
 	spec.Layout.Destinations[0].Durable = true
 	spec.Layout.Settings.ArchiveAfterS = []float64{0, 1, 20}[g.seed%3]
-	g.slots, g.named["desk"] = s.slots, new(machine)
+	g.layout, g.slots, g.named["desk"] = spec.Layout, s.slots, new(machine)
 	ip := netip.MustParseAddr("127.72.0.1") // so that a dial which misses the seam stays on this machine
 	g.net = simnet.New(g.seed, g.route)
 	g.desk = g.net.Boot("desk", ip)

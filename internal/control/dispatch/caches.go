@@ -27,12 +27,14 @@ const (
 // caches tells the scheduler what the caches hold, and them what it orders.
 type caches struct {
 	*generation
-	sched   cacheScheduler
-	backlog *backlog
-	pins    *pins
-	byName  map[string]*cache
-	links   map[string]*linkUse // by region
-	cold    int64               // bytes that have come since the clerk's last look, and that no cache had
+	sched      cacheScheduler
+	backlog    *backlog
+	pins       *pins
+	byName     map[string]*cache
+	links      map[string]*linkUse // by region
+	roundTrips map[string]float64  // likewise, as of metered
+	metered    float64
+	cold       int64 // bytes that have come since the clerk's last look, and that no cache had
 }
 
 // A cache is what one cache has told this generation, and the orders that it has yet to confirm.
@@ -135,13 +137,14 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 	cs.sched.PutOff(c.name, req.PutOff())
 	c.failing = req.GetFailing()
 	if stats := req.GetStats(); stats != nil {
-		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes(), RoundTrip: stats.GetRoundTripS()}
+		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes()}
 		if c.stats != nil {
 			traffic.Fetched = max(0, fetched(stats)-fetched(c.stats))
 		}
 		cs.useLink(c.region, traffic.Fetched)
 		first := c.stats == nil
 		c.stats = stats
+		traffic.RoundTrip = max(stats.GetRoundTripS(), cs.roundTrips[c.region])
 		cs.sched.SetTraffic(c.name, traffic)
 		cs.sched.SetServing(c.name, float64(stats.GetServeBytesPerS()))
 		if first && cs.sizesKnown(c.region) {
@@ -175,6 +178,7 @@ func (cs *caches) warmthKnown() bool {
 }
 
 func (cs *caches) sweep() {
+	cs.meterLinks()
 	for name, c := range cs.byName {
 		gone := cs.dir.Node(name) == nil
 		if !c.down && (gone || cs.now > max(c.heard+cacheLeases*cs.lease(), cs.graceUntil)) {

@@ -22,3 +22,19 @@ func (cs *caches) useLink(region string, bytes int64) float64 {
 	}
 	return cs.links[region].add(bytes, cs.now, min(cs.lease(), 5))
 }
+
+// meterLinks counts the time since it was last called toward what each link's orders wait for, and finds each region's longest round trip.
+// Orders fall evenly on its caches, so the slowest needs the most ahead of it.
+func (cs *caches) meterLinks() {
+	for _, region := range cs.dir.GetLayout().GetRegions() {
+		ordered, waitsFor := cs.sched.OnOrder(region.GetName())
+		cs.metrics.ordered.WithLabelValues(region.GetName()).Set(float64(ordered))
+		cs.metrics.ordering.WithLabelValues(region.GetName(), waitsFor).Add(cs.now - cs.metered)
+	}
+	cs.metered, cs.roundTrips = cs.now, map[string]float64{}
+	for _, c := range cs.byName {
+		if !c.down {
+			cs.roundTrips[c.region] = max(cs.roundTrips[c.region], c.stats.GetRoundTripS())
+		}
+	}
+}

@@ -93,6 +93,7 @@ type cacheScheduler interface {
 	MustKeep(cache string, file uint64) bool
 	Warmth([]schedule.Input) map[string]int64
 	LinkRate(region string) float64
+	OnOrder(region string) (bytes int64, waitsFor string)
 	ReadLimit(region, site string) float64
 }
 

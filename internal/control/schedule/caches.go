@@ -120,6 +120,22 @@ func (s *Scheduler) LinkRate(region string) float64 {
 	return s.state.Config.Links[region]
 }
 
+// OnOrder returns the bytes that are on their way to a region, and what its next order waits for.
+func (s *Scheduler) OnOrder(region string) (bytes int64, waitsFor string) {
+	for _, r := range s.state.Regions {
+		switch {
+		case r.Name != region:
+		case s.state.Now >= r.RestUntil:
+			return r.Ordered, "caches"
+		case s.state.Now-r.Unblocked > 1: // it looks at least so often
+			return r.Ordered, "room"
+		default:
+			return r.Ordered, "files"
+		}
+	}
+	return 0, "files"
+}
+
 // SetDelayed takes all the files that a declared cache has asked for, and whose archive has yet to begin sending.
 func (s *Scheduler) SetDelayed(cacheName string, files []uint64) {
 	if c := s.state.Caches[cacheName]; c != nil {

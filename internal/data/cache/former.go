@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -13,15 +14,38 @@ import (
 // A file's columns are hundreds of runs, and the answer is nearly always none.
 const formersFor = time.Second
 
-// askIfHeld first asks for no blocks, which a cache refuses if it neither holds nor is fetching any of the file.
-func (c *Cache) askIfHeld(f content.Fetch, deliver deliverFunc) error {
-	none := f
-	none.First, none.Count = 0, 0
-	_, err := c.formers.once(fileAt{f.ID, f.Name}, formersFor, func() (any, error) { return nil, c.askFormer(none, nil) })
-	if errors.Is(err, content.ErrUnavailable) || errors.Is(err, liveness.ErrSilent) {
-		return err
+// askFormers gets a run from the caches that may have owned its file. Each is first asked for no blocks, which it refuses if it neither
+// holds nor is fetching any of the file. The link waits for those answers, so they are asked for together, and once for an order.
+func (c *Cache) askFormers(f content.Fetch, r *run, o *order, formers []*api.Node, deliver deliverFunc) error {
+	words := make([]chan error, len(formers))
+	for i, former := range formers {
+		if _, lacks := o.lacking.Load(former.GetName()); !lacks {
+			none := r.rest(f, former)
+			none.First, none.Count, words[i] = 0, 0, make(chan error, 1)
+			c.filling.Go(func() {
+				_, err := c.formers.once(fileAt{f.ID, none.Name}, formersFor, func() (any, error) { return nil, c.askFormer(none, nil) })
+				words[i] <- err
+			})
+		}
 	}
-	return c.askFormer(f, deliver)
+	for i, former := range formers {
+		if words[i] == nil {
+			continue
+		}
+		err := <-words[i]
+		if errors.Is(err, content.ErrUnavailable) {
+			o.lacking.Store(former.GetName(), true)
+			continue
+		} else if !errors.Is(err, liveness.ErrSilent) {
+			err = c.askFormer(r.rest(f, former), deliver)
+		}
+		if err == nil || local(err) {
+			return err
+		} else if errors.Is(err, liveness.ErrSilent) {
+			c.members.doubt(former)
+		}
+	}
+	return errNotHeld
 }
 
 // askFormer takes heartbeats for silence after a while, since a former owner has nothing to wait for but its disk.

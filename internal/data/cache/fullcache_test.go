@@ -56,7 +56,7 @@ func TestAFastLongLinkEvictsNothingForReadsThatFit(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 8<<20)
 	r.startPlanner()
 	l := r.caches["c0"].link
-	l.noteReply("far", 0, maxRoundTrip)
+	l.noteReply("far", reply{roundTrip: maxRoundTrip})
 	l.mu.Lock()
 	l.rate = 1e9
 	l.mu.Unlock()

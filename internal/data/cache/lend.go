@@ -39,7 +39,7 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 	}
 	if region := auth.Caller(ctx).GetRegion(); region != c.node.Region {
 		offset, length := req.First*content.BlockSize, content.Bytes(entry.GetSize(), req.First, end)
-		if err := c.outbound.wait(ctx, length, false); err != nil {
+		if _, err := c.outbound.wait(ctx, length, false); err != nil {
 			return err
 		}
 		defer func() {

@@ -38,6 +38,8 @@ type peer struct {
 	gone bool
 	// answered is set while its probes get an answer, if only that it has stepped aside.
 	answered bool
+	// called is when its own probe last came. While those come it is alive, and gets twice as many tries.
+	called time.Time
 }
 
 var (
@@ -104,7 +106,11 @@ func (m *members) note(name string, p *peer, err error, began time.Time, patienc
 	if p.failures == 1 {
 		p.failingSince = began
 	}
-	if !p.gone && (p.failures > 1 && time.Since(p.failingSince) > patience || errors.Is(err, errSlowAside)) {
+	tries := 2
+	if p.called.After(began) {
+		tries *= 2
+	}
+	if !p.gone && (p.failures >= tries && time.Since(p.failingSince) > patience || errors.Is(err, errSlowAside)) {
 		p.gone = true
 		m.node.Log.Warn("taking over from a cache", "cache", name, "error", err)
 	}
@@ -167,7 +173,12 @@ func (m *members) adoptFrom(r io.Reader) error {
 }
 
 func (m *members) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	m.readNote(r.Header, false)
+	caller := m.readNote(r.Header, false).From
+	m.mu.Lock()
+	if p := m.peers[caller]; p != nil {
+		p.called = time.Now()
+	}
+	m.mu.Unlock()
 	m.writeNote(w.Header())
 	if err := m.adoptFrom(r.Body); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)

@@ -60,30 +60,31 @@ func newPacer(n *node.Node, m *members, path string) *pacer {
 	return own
 }
 
-// wait returns when bytes may cross.
-func (p *pacer) wait(ctx context.Context, bytes int64, urgent bool) (err error) {
-	for ; p != nil && err == nil; p = p.beyond {
-		err = p.waitHere(ctx, bytes, urgent)
+// wait returns when bytes may cross, with how long the schedule has held them back.
+func (p *pacer) wait(ctx context.Context, bytes int64, urgent bool) (capped time.Duration, _ error) {
+	for ; p != nil && ctx.Err() == nil; p = p.beyond {
+		capped += p.waitHere(ctx, bytes, urgent)
 	}
-	return err
+	return capped, ctx.Err()
 }
 
-func (p *pacer) waitHere(ctx context.Context, bytes int64, urgent bool) error {
+func (p *pacer) waitHere(ctx context.Context, bytes int64, urgent bool) time.Duration {
 	if p.limit() == 0 {
-		return nil
+		return 0
 	}
 	p.mu.Lock()
 	paid := min(p.credit, bytes)
 	p.credit, bytes = p.credit-paid, bytes-paid
 	p.mu.Unlock()
 	if bytes == 0 {
-		return nil
+		return 0
 	}
+	wait := p.reserve(ctx, bytes, urgent)
 	select {
-	case <-time.After(p.reserve(ctx, bytes, urgent)):
+	case <-time.After(wait):
 	case <-ctx.Done():
 	}
-	return ctx.Err()
+	return wait
 }
 
 // refund keeps bytes that were waited for and did not come, for the next runs.

@@ -54,20 +54,17 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 		return err
 	}
 	f.File, f.Patience = r.want, c.patience()
-	for _, former := range earlier {
-		if err := c.askIfHeld(r.rest(f, former), deliver); err == nil || local(err) {
-			return err
-		} else if errors.Is(err, liveness.ErrSilent) {
-			c.members.doubt(former)
-		}
+	o := c.stager.orderFor(r.entry.GetId())
+	if err := c.askFormers(f, r, o, earlier, deliver); err == nil || local(err) {
+		return err
 	}
 	f.Patience = c.originPatience() << min(r.failures, 3)
-	loan := c.borrow(f, r, deliver)
+	loan := c.borrow(f, r, o, deliver)
 	if loan == nil || local(loan) {
 		return loan
 	}
 	err = c.fetchOriginal(f, r, deliver)
-	if err != nil && !local(err) && errors.Is(loan, liveness.ErrSlow) && c.borrow(f, r, deliver) == nil { // a slow lender is better than none
+	if err != nil && !local(err) && errors.Is(loan, liveness.ErrSlow) && c.borrow(f, r, o, deliver) == nil { // a slow lender is better than none
 		return nil
 	}
 	return err
@@ -98,9 +95,8 @@ func (c *Cache) askOwner(v *view, owner *api.Node, r *run, deliver deliverFunc) 
 // borrow asks the region that a staging order names for the file, if there is one: its owner
 // there, and then the caches that may stand in for that one or have owned the file before.
 // Their errors say nothing about the file, since the origins decide that.
-func (c *Cache) borrow(f content.Fetch, r *run, deliver deliverFunc) error {
-	o := c.stager.loanFor(r.entry.GetId())
-	if o == nil || r.want.Hash.IsZero() { // only an origin's word is taken for a hash
+func (c *Cache) borrow(f content.Fetch, r *run, o *order, deliver deliverFunc) error {
+	if !o.borrows(c.node.Region) || r.want.Hash.IsZero() { // only an origin's word is taken for a hash
 		return errNotHeld
 	}
 	lenders := content.Owners(r.entry.GetId(), c.node.Directory().Servers(api.Role_ROLE_CACHE, o.GetFromRegion()))
@@ -345,11 +341,14 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	}
 	r.launch()
 	admitted := time.Now()
-	if err := c.inbound.wait(c.life, due, urgent); err != nil {
+	capped, err := c.inbound.wait(c.life, due, urgent)
+	if err != nil {
 		return err
 	}
 	defer func() { c.inbound.refund(due) }()
 	paced, asked, parked := time.Since(admitted), time.Now(), false
+	var reached time.Time
+	f.Reached = func(at time.Time) { reached = at }
 	// A new connection's handshakes are no part of the round trip.
 	ctx := httptrace.WithClientTrace(c.life, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
 	f.Heard = func(state content.State) {
@@ -361,7 +360,7 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 		case parked:
 			c.link.park(&r.ticket, false)
 		default:
-			c.link.noteReply(server.GetName(), paced, time.Since(asked))
+			c.link.noteReply(server.GetName(), reply{capped, asked.Sub(admitted) - capped, time.Since(asked), reached})
 		}
 	}
 	f = r.rest(f, server)

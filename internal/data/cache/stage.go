@@ -63,7 +63,7 @@ type order struct {
 	ranges    rootfile.Ranges
 	described rootfile.Ranges // where its description lies, as far as that is known
 	came      int64           // bytes of such an order
-	// lacking names the caches of FromRegion that have failed this pass, so that each costs a round trip once and not for every run.
+	// lacking names the lenders that have failed it, and the former owners that have none of its file, so that each costs a round trip once and not for every run.
 	lacking sync.Map
 }
 
@@ -340,18 +340,21 @@ func (s *stager) failing() (failing []*api.Unavailable) {
 	return failing
 }
 
-// loanFor returns the first order that names another region to copy a file from, or nil.
+// orderFor returns the first order for a file that names another region to copy it from, or else any, or else an empty one.
 // It holds for readers too: they are fetching what the planner chose that region for.
-func (s *stager) loanFor(file uint64) *order {
+func (s *stager) orderFor(file uint64) *order {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	found := new(order)
 	for _, o := range s.queue {
-		if from := o.GetFromRegion(); o.GetFile().GetId() == file && from != "" && from != s.cache.node.Region {
-			return o
+		if o.GetFile().GetId() == file && !found.borrows(s.cache.node.Region) {
+			found = o
 		}
 	}
-	return nil
+	return found
 }
+
+func (o *order) borrows(own string) bool { return o.GetFromRegion() != "" && o.GetFromRegion() != own }
 
 // history returns the orders that origins have filled.
 func (s *stager) history() (staged []*api.Staged) {

@@ -32,6 +32,7 @@ type standing struct {
 	asks, asked atomic.Int64
 	wayIn       atomic.Pointer[outlier.Pace] // its last such sample, while one is wanted
 	wayLags     atomic.Bool
+	sending     atomic.Int64 // bytes a second, lately
 	allowance   allowance
 	// proven has the names of the slow servers that have also lagged on a sample. Reads alone may have waited for something else.
 	proven sync.Map
@@ -43,6 +44,7 @@ func (c *Cache) watchStanding(ctx context.Context) error {
 	for c.awaitLook(ctx) {
 		now := note{Sent: c.counters.sent.Load(), Fetching: c.fetching()}
 		last := own.swap(now)
+		s.sending.Store(int64(last.sending))
 		s.fetches.Note(c.node.Name, 0, now.Fetching.Since(last.Fetching))
 		d := c.node.Directory()
 		share := d.Region(c.node.Region).GetLinkBytesPerS() / float64(max(len(d.Servers(api.Role_ROLE_CACHE, c.node.Region)), 1))
@@ -149,10 +151,17 @@ func (c *Cache) testWayIn(ctx context.Context) bool {
 
 func (c *Cache) wayInLags(ctx context.Context, size int64, bar outlier.Pace) (outlier.Pace, bool) {
 	own := c.sampleWayIn(ctx, size)
-	if !lags(own, bar) {
+	lagged := lags(own, bar) && !c.busy(bar)
+	if !lagged {
 		c.standing.allowance.spend(size * int64(len(c.originNodes())))
 	}
-	return own, lags(own, bar)
+	return own, lagged
+}
+
+// busy reports whether this cache's requests wait behind what it sends, which is not far less than its peers get. Its network is
+// then sound. If it stepped aside, what it holds would cross the link again, and its readers would crowd the others.
+func (c *Cache) busy(bar outlier.Pace) bool {
+	return c.link.lags() && outlier.Factor*float64(c.standing.sending.Load()) > bar.Rate()
 }
 
 func (c *Cache) originNodes() []*api.Node {

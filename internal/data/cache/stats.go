@@ -124,6 +124,7 @@ func (c *Cache) registerMetrics() {
 		c.node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tess_cache", Name: name, Help: help},
 			func() float64 { return float64(value()) }))
 	}
+	c.node.Metrics.MustRegister(c.link.waits.seconds, c.link.waits.steps)
 	counter("origin_bytes_total", "Bytes of files fetched from origins.", c.counters.origin.Load)
 	counter("staged_bytes_total", "Of the bytes from origins, those that no reader was waiting for.", c.counters.staged.Load)
 	counter("store_bytes_total", "Bytes of bundles, images and outputs fetched from stores.", c.counters.store.Load)

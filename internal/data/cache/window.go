@@ -38,10 +38,17 @@ const (
 	maxDelay = 500 * time.Millisecond
 	// The delay rises by this part of each longer one, and falls at once.
 	delayRise = 8
+	// The lag is a mean over about lagOver replies, of which none counts for more than maxLag.
+	lagOver, maxLag = 16, 2 * time.Second
 )
 
 // link decides when each fetch from outside the region may start. It keeps just enough in
 // flight to fill the link, so that what is asked next, or urgently, is not behind a long queue.
+//
+// A run can be late for two reasons, which call for opposite answers. If it is held by the cap, by its server or on the way in,
+// more runs would only lengthen that queue. If its request is slow to get out, the link stands idle meanwhile, and more runs are
+// needed. That is the lag, and it is usual: requests leave by the network card that serves the readers, and by the link that carries
+// the outputs. Servers say when a request reached them, which tells the two apart.
 type link struct {
 	// received counts bytes at the sockets. Blocks that share a slow link finish in bunches, which would pass for a high rate.
 	received atomic.Int64
@@ -55,6 +62,7 @@ type link struct {
 	gain            float64
 	aim             float64 // bytes a second; see maxDelay
 	delay           time.Duration
+	lag             time.Duration // from a run's turn until its request reaches the server, beyond what the cap and the route explain
 	// leastDelay is the shortest time that a run of this sample spent in queues, or -1.
 	leastDelay  time.Duration
 	sampleStart time.Time
@@ -62,12 +70,34 @@ type link struct {
 	underuse    chan struct{}
 	busySince   time.Time
 	busy        time.Duration
+	waits       waits
 }
 
 // route is the way to one server.
 type route struct {
 	least time.Duration // of its round trips
+	back  time.Duration // the least time from a request's reaching it to the reply's coming, with the difference of the clocks
 	heard time.Time
+}
+
+// A reply is how a run fared from its turn until its first bytes.
+type reply struct {
+	capped    time.Duration // by the cap's schedule
+	readying  time.Duration // the rest of the time until it was asked for: to hear from the cap's keeper, and to connect
+	roundTrip time.Duration
+	reached   time.Time // the server, by that one's clock; zero if it did not say
+}
+
+// queued returns the part of a reply's round trip that was spent in queues after its request had reached the server.
+// That is no more than all its queueing, so a clock that is set or drifts is soon allowed for.
+func (r *route) queued(p reply) time.Duration {
+	all := p.roundTrip - r.least
+	if p.reached.IsZero() {
+		return all
+	}
+	back := time.Since(p.reached)
+	r.back = min(max(r.back, back-all), back)
+	return back - r.back
 }
 
 type lane struct {
@@ -98,12 +128,12 @@ const (
 )
 
 func newLink() *link {
-	return &link{gain: maxGain, leastDelay: -1, routes: map[string]route{},
+	return &link{waits: newWaits(), gain: maxGain, leastDelay: -1, routes: map[string]route{},
 		urgent: lane{bySource: map[string]int64{}}, staging: lane{bySource: map[string]int64{}}}
 }
 
 func (l *link) window() int64 {
-	return int64(min(max(l.gain*l.rate*(l.roundTrip+windowSlack).Seconds(), l.aim*l.delay.Seconds(), minWindow), maxWindow))
+	return int64(min(max(l.gain*l.rate*(l.roundTrip+l.lag+windowSlack).Seconds(), l.aim*l.delay.Seconds(), minWindow), maxWindow))
 }
 
 // setAim takes the cache's share of the cap, and what it has lately had. It aims below the share, so that a queue of the caches' own making drains.
@@ -150,6 +180,7 @@ func (l *link) change(t *ticket, edit func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sample()
+	l.waits.enter(l.waitsFor())
 	wasBusy, wasUrgent, was := l.inFlight() > 0, t.urgent, t.state
 	from := l.laneOf(t)
 	from.count(t, -1)
@@ -265,7 +296,7 @@ func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 
 // sample brings the rate and the gain up to date, once a round trip.
 func (l *link) sample() {
-	took, period := time.Since(l.sampleStart), l.roundTrip+windowSlack
+	took, period := time.Since(l.sampleStart), l.roundTrip+windowSlack+l.lag
 	if took < period {
 		return
 	}
@@ -277,7 +308,7 @@ func (l *link) sample() {
 
 func (l *link) adjustGain() {
 	switch {
-	case l.leastDelay > l.roundTrip/4+windowSlack:
+	case l.leastDelay > (l.roundTrip+l.lag)/4+windowSlack:
 		l.gain = max(l.gain*gainDown, minGain)
 	case l.leastDelay >= 0 && len(l.urgent.waiting)+len(l.staging.waiting) > 0:
 		l.gain = min(l.gain*gainUp, maxGain)
@@ -285,22 +316,25 @@ func (l *link) adjustGain() {
 	l.leastDelay = -1
 }
 
-// noteReply records how long a run was held back by the cap, and then how long its first bytes took.
-func (l *link) noteReply(server string, paced, rtt time.Duration) {
+// noteReply takes the first bytes of a run.
+func (l *link) noteReply(server string, p reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r, known := l.routes[server]
-	if !known || rtt < r.least {
-		r.least = min(rtt, maxRoundTrip)
+	if !known || p.roundTrip < r.least {
+		r.least = min(p.roundTrip, maxRoundTrip)
 	}
-	r.heard, l.delay = time.Now(), min(rtt, l.delay+rtt/delayRise, maxDelay)
+	queued := r.queued(p)
+	l.waits.replied(p, r.least, queued)
+	l.lag += (min(p.readying+p.roundTrip-r.least-queued, maxLag) - l.lag) / lagOver
+	r.heard, l.delay = time.Now(), min(p.roundTrip, l.delay+p.roundTrip/delayRise, maxDelay)
 	l.routes[server], l.roundTrip = r, 0
 	for _, other := range l.routes {
 		if r.heard.Sub(other.heard) < routeMemory*(other.least+windowSlack) {
 			l.roundTrip = max(l.roundTrip, other.least)
 		}
 	}
-	if delay := paced + rtt - r.least; l.leastDelay < 0 || delay < l.leastDelay {
+	if delay := p.capped + queued; l.leastDelay < 0 || delay < l.leastDelay {
 		l.leastDelay = delay
 	}
 }
@@ -310,6 +344,7 @@ func (l *link) load() (busy time.Duration, backlog int64, rate float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sample()
+	l.waits.enter(l.waitsFor())
 	busy = l.busy
 	if l.inFlight() > 0 {
 		busy += time.Since(l.busySince)
@@ -317,11 +352,18 @@ func (l *link) load() (busy time.Duration, backlog int64, rate float64) {
 	return busy, l.urgent.queued + l.urgent.inFlight, l.rate
 }
 
+// longestRoundTrip is what each step of an order may take. The lag counts twice, since it varies by as much as its mean.
 func (l *link) longestRoundTrip() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.aim*l.delay.Seconds() >= float64(l.window()) { // orders take that long too
-		return max(l.roundTrip, l.delay)
+	if l.aim*l.delay.Seconds() >= float64(l.window()) {
+		return max(l.roundTrip+2*l.lag, l.delay)
 	}
-	return l.roundTrip
+	return l.roundTrip + 2*l.lag
+}
+
+func (l *link) lags() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lag > windowSlack
 }

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,9 +18,12 @@ type wire struct {
 	next      *wire
 	rate      float64
 	roundTrip time.Duration
-	mu        sync.Mutex
-	freeAt    time.Time
-	carried   int64
+	// lag, if set, is how long each request takes to get out. The server then says when it was reached, by a clock that is off by skew.
+	lag     func() time.Duration
+	skew    time.Duration
+	mu      sync.Mutex
+	freeAt  time.Time
+	carried int64
 }
 
 // transfer takes one run across, and calls admitted when its turn has come.
@@ -30,8 +34,16 @@ func (w *wire) transfer(t *testing.T, tk *ticket, blocks int64, admitted func())
 	if err != nil {
 		return
 	}
-	time.Sleep(w.roundTrip)
-	w.link.noteReply(w.source, 0, w.roundTrip+w.queue())
+	var lag time.Duration
+	if w.lag != nil {
+		lag = w.lag()
+	}
+	time.Sleep(lag + w.roundTrip)
+	p := reply{roundTrip: lag + w.roundTrip + w.queue()}
+	if w.lag != nil {
+		p.reached = time.Now().Add(w.skew - w.roundTrip/2 - w.queue())
+	}
+	w.link.noteReply(w.source, p)
 	for range blocks {
 		w.carry()
 		w.link.received.Add(content.BlockSize)
@@ -143,7 +155,8 @@ func TestPacerGivesOneCacheTheWholeCapAndReadersTheFirstTurn(t *testing.T) {
 		p := &pacer{keepers: &members{view: &view{}}, limit: func() float64 { return 1e6 }}
 		began := time.Now()
 		for range 100 {
-			must(t, p.wait(t.Context(), 100_000, false))
+			_, err := p.wait(t.Context(), 100_000, false)
+			must(t, err)
 			p.refund(50_000) // half of each never came
 		}
 		if took := time.Since(began); took < 4900*time.Millisecond || took > 5*time.Second {
@@ -170,7 +183,7 @@ func TestBunchedArrivalsDoNotOpenTheWindow(t *testing.T) {
 				_, err := l.enter(t.Context(), &bunch[i], "origin", block)
 				must(t, err)
 			}
-			l.noteReply("origin", 0, roundTrip)
+			l.noteReply("origin", reply{roundTrip: roundTrip})
 			time.Sleep(time.Duration(float64(len(bunch)) * block / rate * float64(time.Second)))
 			l.received.Add(int64(len(bunch)) * block)
 			for i := range bunch {
@@ -185,11 +198,11 @@ func TestBunchedArrivalsDoNotOpenTheWindow(t *testing.T) {
 func TestDistantServerWidensTheWindowOnlyWhileInUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLink()
-		l.noteReply("far", 0, 200*time.Millisecond)
-		l.noteReply("near", 0, 10*time.Millisecond)
+		l.noteReply("far", reply{roundTrip: 200 * time.Millisecond})
+		l.noteReply("near", reply{roundTrip: 10 * time.Millisecond})
 		both := l.roundTrip
 		time.Sleep(10 * time.Second)
-		l.noteReply("near", 0, 50*time.Millisecond)
+		l.noteReply("near", reply{roundTrip: 50 * time.Millisecond})
 		if both != 200*time.Millisecond || l.roundTrip != 10*time.Millisecond {
 			t.Errorf("the round trip was %v with both servers in use, and %v with only the near one", both, l.roundTrip)
 		}
@@ -236,6 +249,26 @@ func TestACappedLinkIsFilledAfterItsDelayHasGrown(t *testing.T) {
 		runs.Wait()
 		if w.rate /= 4; settle() < 0.95 || w.queue() > 3*maxDelay {
 			t.Errorf("a link far below its cap has a queue of %v", w.queue())
+		}
+	})
+}
+
+func TestTheWindowCoversRequestsThatAreSlowToGetOutWhateverTheClocksDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var runs sync.WaitGroup
+		defer runs.Wait()
+		var longest time.Duration
+		var asked atomic.Int64
+		w := &wire{link: newLink(), rate: 20e6, roundTrip: 10 * time.Millisecond, lag: func() time.Duration {
+			return longest * time.Duration(asked.Add(7)%10+1) / 10
+		}}
+		for _, c := range []struct{ longest, skew time.Duration }{{0, time.Hour}, {time.Second / 2, time.Hour}, {0, -time.Hour}, {time.Second / 2, 0}, {0, time.Hour}} {
+			runs.Wait()
+			longest, w.skew = c.longest, c.skew
+			w.stage(t, &runs, 6*time.Second)
+			if used := w.stage(t, &runs, 3*time.Second); used < 0.9 || w.queue() > c.longest+2*(w.roundTrip+windowSlack) {
+				t.Errorf("with %+v, staging used %.2f of the link, and left a queue of %v", c, used, w.queue())
+			}
 		}
 	})
 }

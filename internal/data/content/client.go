@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -34,6 +35,8 @@ type Fetch struct {
 	MayDelay bool
 	// Heard, if set, is told of each heartbeat, and then that the server is Ready.
 	Heard func(State)
+	// Reached, if set, is told before that when the request reached the server, by the server's clock, if the server says.
+	Reached func(time.Time)
 }
 
 // State is how a server stands with a request.
@@ -75,6 +78,9 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 	if resp.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(resp.Body, maxMessage)) // the status alone will do
 		return FromStatus(resp.StatusCode, strings.TrimSpace(string(message)))
+	}
+	if micros, err := strconv.ParseInt(resp.Header.Get(reachedHeader), 10, 64); err == nil && f.Reached != nil {
+		f.Reached(time.UnixMicro(micros))
 	}
 	// HTTP/2 answers each read of the body with a message to the server.
 	body := readers.Get().(*bufio.Reader)

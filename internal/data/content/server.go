@@ -27,6 +27,8 @@ const (
 
 	// unitHeader is on every reply, since a client of release 0.8 would otherwise expect wide blocks.
 	unitHeader = "Tess-Block-Size"
+	// reachedHeader has the server's clock when the request reached it, in microseconds. Release 0.8 sends none.
+	reachedHeader = "Tess-Reached"
 
 	frameFile  = 'F' // size (8 bytes) and hash; once, before the blocks
 	frameBlock = 'B' // the proof (whole for the first block, then its fresh part) and the data
@@ -79,6 +81,7 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 		query := r.URL.Query()
 		file, err1 := strconv.ParseUint(r.PathValue("file"), 10, 64)
 		w.Header().Set(unitHeader, strconv.Itoa(BlockSize))
+		w.Header().Set(reachedHeader, strconv.FormatInt(time.Now().UnixMicro(), 10))
 		first, err2 := strconv.ParseUint(query.Get("from"), 10, maxDepth+1)
 		count, err3 := strconv.ParseUint(query.Get("blocks"), 10, maxDepth+1)
 		beat, err4 := strconv.ParseUint(query.Get("beat"), 10, 32)
