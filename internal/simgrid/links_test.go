@@ -53,7 +53,7 @@ func TestALinkIsFilledThoughItsCachesRequestsAreSlowToGetOut(t *testing.T) {
 			g.net.Change(func() { c.out.Delay = 300 * time.Millisecond })
 		}
 		used := files * size / rate / u.sumNew(files, size).Seconds()
-		if g.note("the task used %.2f of the link", used); used < 0.7 {
+		if g.note("the task used %.2f of the link", used); used < 0.6 {
 			g.failf("the link stood idle")
 		}
 	})

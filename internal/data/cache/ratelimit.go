@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 )
@@ -50,9 +51,11 @@ type keepers interface {
 }
 
 func newPacer(n *node.Node, m *members, path string) *pacer {
-	shared := &pacer{keepers: &neighbours{node: n, own: m, silent: liveness.NewClient(m.client)}, client: m.client, path: path + "-shared"}
+	// Bookings share a connection. With one each, a wider window would wait for handshakes, and take that for a reason to widen further.
+	client := dial.WithToken(n.Dialer.Control(api.Role_ROLE_CACHE, callTimeout), func() string { return n.Token(auth.Data) })
+	shared := &pacer{keepers: &neighbours{node: n, own: m, silent: liveness.NewClient(m.client)}, client: client, path: path + "-shared"}
 	shared.limit = func() float64 { return n.Directory().SharedLink(n.Region).GetLinkBytesPerS() }
-	own := &pacer{keepers: m, client: m.client, path: path, beyond: shared}
+	own := &pacer{keepers: m, client: client, path: path, beyond: shared}
 	own.limit = func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }
 	for _, p := range []*pacer{own, shared} {
 		n.Handle("POST "+p.path, p, auth.Data, api.Role_ROLE_CACHE)
