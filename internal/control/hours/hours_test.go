@@ -41,6 +41,7 @@ type grid struct {
 	holdups schedule.Holdups
 	flows   []schedule.Inflow
 	rates   [2]float64 // of the links
+	cold    float64    // bytes a second
 	asked   int
 }
 
@@ -79,7 +80,7 @@ func (g *grid) log() {
 }
 
 func (g *grid) look() {
-	g.Look(hours.Scene{Now: g.now, NowMs: g.nowMs(), Lease: lease, Sites: g.sites, Regions: []hours.Region{
+	g.Look(hours.Scene{Now: g.now, NowMs: g.nowMs(), Lease: lease, ColdBytes: tick * g.cold, Sites: g.sites, Regions: []hours.Region{
 		{Name: "a", Fetched: tick * g.rates[0]}, {Name: "b", Fetched: tick * g.rates[1]},
 	}})
 }
@@ -354,5 +355,19 @@ func TestALookVisitsFewTasks(t *testing.T) {
 	}
 	if g.pass(tick); g.asked == 0 || g.asked > 256 {
 		t.Errorf("one look asked about %d jobs", g.asked)
+	}
+}
+
+func TestTheLinksBoundCountsOnlyColdBytesWhileThereIsWork(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.flows[0].Top, g.cold = 1e9, 1e9 // as when the caches were filled, before the links had caps
+	g.pass(30)
+	g.flows[0].Top, g.flows[0].Busy, g.cold, g.rates = 100, true, 100, [2]float64{100, 100}
+	g.holdups.In[0] = schedule.NoData
+	g.queue(1, 100)
+	g.pass(600)
+	if h := g.report(); h.GetBounds()[0].GetResource() != "links" || math.Abs(h.GetOverBound()-2) > 0.05 {
+		t.Errorf("two links that fetch the same bytes take %v times the first of %v", h.GetOverBound(), h.GetBounds())
 	}
 }

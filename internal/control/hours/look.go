@@ -64,7 +64,7 @@ func (c *Clerk) Look(s Scene) {
 	rates, bytes := c.survey(s)
 	c.visitSome(s)
 	busy := c.shareCores(rates)
-	if !c.busy { // they were moved before this work came
+	if !c.busy { // they were moved, or could have been, before this work came
 		bytes = &sums{}
 	}
 	c.over(c.looked, s.Now, func(p *sums, from, to float64) {
@@ -109,7 +109,7 @@ func (c *Clerk) survey(s Scene) (rates, bytes *sums) {
 	c.judgeLinks(s, seen)
 	for _, r := range c.flows {
 		if r.judgeSites(c.fade(s)); r.flow.Caches > 0 {
-			rates.add(key{linkBytes, r.name}, r.flow.Top)
+			bytes.add(key{linkBytes, r.name}, r.flow.Top*(s.Now-c.looked))
 		}
 	}
 	return rates, bytes

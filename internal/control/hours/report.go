@@ -13,8 +13,8 @@ import (
 
 const (
 	columns = 120
-	// busyCores is the share of a period's time that must have gone on running for the number of cores to be its limit.
-	busyCores = 0.8
+	// notable is the share of a period's time that a cause must have taken to be its limit.
+	notable = 0.1
 )
 
 // OfPeriod explains the time between the first and the last work of a period. unlogged must have been taken from the Clerk before r was.
@@ -113,7 +113,7 @@ func whileWorking(s *Sheet) *Sheet {
 		switch k.kind {
 		case idleSeconds, NoWork:
 			sum.rows[k] *= between / idle
-		case lentCores, linkBytes:
+		case lentCores, siteCores:
 			sum.rows[k] *= (busy + between) / (busy + idle)
 		}
 	}
@@ -135,19 +135,15 @@ func (s *sums) shareTime(seconds *sums, length float64) {
 	}
 }
 
-// limit names the cause that cost most, with its place if one had over two thirds of it.
+// limit names the cause that cost most, with its place if one had over two thirds of it. If none cost much, it is the number of cores.
+// Every night has a tail, so that counts only if one job sets the bound, or it outlasts the running.
 func limit(seconds *sums, h *api.Hours) *api.Spent {
-	worst := Running
-	if working := h.GetTakenS() - seconds.total(NoWork) - seconds.total(Unrecorded); seconds.total(Running) < busyCores*working {
-		worst = FairShare
-		for kind := FairShare; kind <= Tail; kind++ {
-			if seconds.total(kind) > seconds.total(worst) {
-				worst = kind
-			}
+	worst, most := Running, notable*(h.GetTakenS()-seconds.total(NoWork)-seconds.total(Unrecorded))
+	for kind := FairShare; kind <= Tail; kind++ {
+		usual := kind == Tail && h.GetBounds()[0].GetResource() != "job" && seconds.total(Tail) < seconds.total(Running)
+		if cost := seconds.total(kind); cost > most && !usual {
+			worst, most = kind, cost
 		}
-	}
-	if worst == Tail && h.GetBounds()[0].GetResource() == "cores" && seconds.total(Running) > seconds.total(Tail) { // every night has a tail
-		worst = Running
 	}
 	name, _, _, _ := worst.words()
 	l := &api.Spent{Cause: name, Seconds: seconds.total(worst)}
