@@ -3533,9 +3533,11 @@ func (x *ControlResponse) GetWarnings() []string {
 
 type UsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`                        // site, user or group
-	FromMs        int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // usage is kept by UTC day; these pick the days that they fall in
-	ToMs          int64                  `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`       // 0 is now
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`                                   // site, user or group, or several with commas between
+	FromMs        int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`            // these pick the UTC days that they fall in
+	ToMs          int64                  `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`                  // 0 is now
+	ExactFrom     bool                   `protobuf:"varint,544,opt,name=exact_from,json=exactFrom,proto3" json:"exact_from,omitempty"` // or that very time
+	ExactTo       bool                   `protobuf:"varint,545,opt,name=exact_to,json=exactTo,proto3" json:"exact_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3591,9 +3593,26 @@ func (x *UsageRequest) GetToMs() int64 {
 	return 0
 }
 
+func (x *UsageRequest) GetExactFrom() bool {
+	if x != nil {
+		return x.ExactFrom
+	}
+	return false
+}
+
+func (x *UsageRequest) GetExactTo() bool {
+	if x != nil {
+		return x.ExactTo
+	}
+	return false
+}
+
 type UsageResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*UsageRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"` // in name order
+	Rows          []*UsageRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`                      // in name order
+	FromMs        int64                  `protobuf:"varint,544,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // the period that was counted
+	ToMs          int64                  `protobuf:"varint,545,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	WholeDays     bool                   `protobuf:"varint,546,opt,name=whole_days,json=wholeDays,proto3" json:"whole_days,omitempty"` // an exact time was asked for, and that period is known only by the day
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3635,6 +3654,27 @@ func (x *UsageResponse) GetRows() []*UsageRow {
 	return nil
 }
 
+func (x *UsageResponse) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *UsageResponse) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+func (x *UsageResponse) GetWholeDays() bool {
+	if x != nil {
+		return x.WholeDays
+	}
+	return false
+}
+
 // UsageRow counts core-seconds. An attempt counts on the day it ends. Only sites have idle time.
 type UsageRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3646,6 +3686,9 @@ type UsageRow struct {
 	Committed     uint64                 `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // by user only: what counts against the quota now
 	CpuS          float64                `protobuf:"fixed64,8,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`                     // that the programs used, in useful and lost time
+	Site          string                 `protobuf:"bytes,544,opt,name=site,proto3" json:"site,omitempty"`                                 // those of these three that it is by, if there are several or a time is exact
+	User          string                 `protobuf:"bytes,545,opt,name=user,proto3" json:"user,omitempty"`
+	Group         string                 `protobuf:"bytes,546,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3734,6 +3777,27 @@ func (x *UsageRow) GetCpuS() float64 {
 		return x.CpuS
 	}
 	return 0
+}
+
+func (x *UsageRow) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *UsageRow) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UsageRow) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 type VisitsRequest struct {
@@ -3865,6 +3929,7 @@ type Visit struct {
 	EndedMs       int64                  `protobuf:"varint,5,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`         // 0 while it runs
 	Unheard       bool                   `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`                        // it was given up at ended_ms and its pilot has not spoken of it since, so it may have run on
 	GivenUpMs     int64                  `protobuf:"varint,7,opt,name=given_up_ms,json=givenUpMs,proto3" json:"given_up_ms,omitempty"` // if its pilot fell silent
+	Spent         *UsageRow              `protobuf:"bytes,544,opt,name=spent,proto3" json:"spent,omitempty"`                           // only as stored, since release 0.9: what it added to the accounts, and its group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3946,6 +4011,13 @@ func (x *Visit) GetGivenUpMs() int64 {
 		return x.GivenUpMs
 	}
 	return 0
+}
+
+func (x *Visit) GetSpent() *UsageRow {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
 }
 
 // AddDatasetRequest has exactly one of paths, files, from_task, from_tasks and upload.
@@ -5968,13 +6040,20 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
 	"retry_task\x18\x02 \x01(\x04R\tretryTask\x12\x16\n" +
 	"\x06merges\x18< \x03(\x04R\x06merges\x12\x1a\n" +
-	"\bwarnings\x18( \x03(\tR\bwarnings\"L\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\"\x88\x01\n" +
 	"\fUsageRequest\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\"6\n" +
+	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12\x1e\n" +
+	"\n" +
+	"exact_from\x18\xa0\x04 \x01(\bR\texactFrom\x12\x1a\n" +
+	"\bexact_to\x18\xa1\x04 \x01(\bR\aexactTo\"\x86\x01\n" +
 	"\rUsageResponse\x12%\n" +
-	"\x04rows\x18\x01 \x03(\v2\x11.tess.v1.UsageRowR\x04rows\"\xd9\x01\n" +
+	"\x04rows\x18\x01 \x03(\v2\x11.tess.v1.UsageRowR\x04rows\x12\x18\n" +
+	"\afrom_ms\x18\xa0\x04 \x01(\x03R\x06fromMs\x12\x14\n" +
+	"\x05to_ms\x18\xa1\x04 \x01(\x03R\x04toMs\x12\x1e\n" +
+	"\n" +
+	"whole_days\x18\xa2\x04 \x01(\bR\twholeDays\"\x9a\x02\n" +
 	"\bUsageRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\buseful_s\x18\x02 \x01(\x01R\ausefulS\x12\x15\n" +
@@ -5983,7 +6062,10 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\battempts\x18\x05 \x01(\x04R\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12\x13\n" +
-	"\x05cpu_s\x18\b \x01(\x01R\x04cpuS\"e\n" +
+	"\x05cpu_s\x18\b \x01(\x01R\x04cpuS\x12\x13\n" +
+	"\x04site\x18\xa0\x04 \x01(\tR\x04site\x12\x13\n" +
+	"\x04user\x18\xa1\x04 \x01(\tR\x04user\x12\x15\n" +
+	"\x05group\x18\xa2\x04 \x01(\tR\x05group\"e\n" +
 	"\rVisitsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +
@@ -5991,7 +6073,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\"V\n" +
 	"\x0eVisitsResponse\x12&\n" +
 	"\x06visits\x18\x01 \x03(\v2\x0e.tess.v1.VisitR\x06visits\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xc9\x01\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xf3\x01\n" +
 	"\x05Visit\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\"\n" +
 	"\x02id\x18\x02 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x14\n" +
@@ -6000,7 +6082,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
 	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\x12\x18\n" +
 	"\aunheard\x18\x06 \x01(\bR\aunheard\x12\x1e\n" +
-	"\vgiven_up_ms\x18\a \x01(\x03R\tgivenUpMs\"\x99\x05\n" +
+	"\vgiven_up_ms\x18\a \x01(\x03R\tgivenUpMs\x12(\n" +
+	"\x05spent\x18\xa0\x04 \x01(\v2\x11.tess.v1.UsageRowR\x05spent\"\x99\x05\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
@@ -6364,91 +6447,92 @@ var file_api_tasks_proto_depIdxs = []int32{
 	40,  // 66: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	43,  // 67: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
 	97,  // 68: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	96,  // 69: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 70: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	96,  // 71: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	81,  // 72: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	82,  // 73: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	96,  // 74: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	96,  // 75: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	96,  // 76: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	45,  // 77: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	58,  // 78: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
-	45,  // 79: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	83,  // 80: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	96,  // 81: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	103, // 82: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	93,  // 83: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	84,  // 84: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	97,  // 85: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	97,  // 86: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	67,  // 87: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	85,  // 88: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 89: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 90: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 91: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 92: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 93: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 94: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 95: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 96: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 97: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 98: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 99: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	34,  // 100: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	36,  // 101: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	38,  // 102: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	41,  // 103: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	104, // 104: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
-	44,  // 105: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	48,  // 106: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	46,  // 107: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	51,  // 108: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	49,  // 109: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	53,  // 110: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	55,  // 111: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	57,  // 112: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	47,  // 113: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	60,  // 114: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	62,  // 115: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	69,  // 116: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	66,  // 117: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	64,  // 118: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 119: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 120: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 121: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 122: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 123: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 124: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 125: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 126: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 127: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 128: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 129: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	35,  // 130: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	37,  // 131: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	39,  // 132: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	42,  // 133: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	105, // 134: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
-	45,  // 135: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	45,  // 136: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	56,  // 137: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	52,  // 138: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	50,  // 139: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	54,  // 140: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	56,  // 141: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	59,  // 142: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	45,  // 143: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	61,  // 144: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	63,  // 145: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	70,  // 146: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	68,  // 147: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	65,  // 148: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	119, // [119:149] is the sub-list for method output_type
-	89,  // [89:119] is the sub-list for method input_type
-	89,  // [89:89] is the sub-list for extension type_name
-	89,  // [89:89] is the sub-list for extension extendee
-	0,   // [0:89] is the sub-list for field type_name
+	40,  // 69: tess.v1.Visit.spent:type_name -> tess.v1.UsageRow
+	96,  // 70: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 71: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	96,  // 72: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	81,  // 73: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	82,  // 74: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	96,  // 75: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	96,  // 76: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	96,  // 77: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	45,  // 78: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	58,  // 79: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
+	45,  // 80: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	83,  // 81: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	96,  // 82: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	103, // 83: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	93,  // 84: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	84,  // 85: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	97,  // 86: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	97,  // 87: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	67,  // 88: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	85,  // 89: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 90: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 91: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 92: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 93: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 94: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 95: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 96: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 97: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 98: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 99: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 100: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	34,  // 101: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	36,  // 102: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	38,  // 103: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	41,  // 104: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	104, // 105: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
+	44,  // 106: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	48,  // 107: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	46,  // 108: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	51,  // 109: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	49,  // 110: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	53,  // 111: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	55,  // 112: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	57,  // 113: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	47,  // 114: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	60,  // 115: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	62,  // 116: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	69,  // 117: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	66,  // 118: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	64,  // 119: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 120: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 121: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 122: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 123: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 124: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 125: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 126: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 127: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 128: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 129: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 130: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	35,  // 131: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	37,  // 132: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	39,  // 133: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	42,  // 134: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	105, // 135: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
+	45,  // 136: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	45,  // 137: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	56,  // 138: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	52,  // 139: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	50,  // 140: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	54,  // 141: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	56,  // 142: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	59,  // 143: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	45,  // 144: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	61,  // 145: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	63,  // 146: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	70,  // 147: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	68,  // 148: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	65,  // 149: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	120, // [120:150] is the sub-list for method output_type
+	90,  // [90:120] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }

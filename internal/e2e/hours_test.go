@@ -68,6 +68,12 @@ func TestASlowLinkIsNamedAfterwardsAndByTheNextLeader(t *testing.T) {
 	if must(0, json.Unmarshal([]byte(g.Run("grid", "--report", "--json", "--from", "2h", "--to", "1h")), &earlier)); earlier.TakenS != nil && *earlier.TakenS != 0 {
 		t.Errorf("before the grid was made it had %v s of work", *earlier.TakenS)
 	}
+	if text := g.Run("usage", "--by", "user", "--from", "2h", "--to", "1h", "--json"); text != "" {
+		t.Errorf("before the grid was made, usage was %s", text)
+	}
+	if text := g.Run("usage", "--by", "site,user", "--from", "1h", "--json"); !strings.Contains(text, `"r0-s0,admin"`) {
+		t.Errorf("usage is %s", text)
+	}
 	proxy, secret := web.Proxy(g.Admin)
 	server := httptest.NewServer(proxy)
 	defer server.Close()

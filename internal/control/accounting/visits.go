@@ -2,6 +2,7 @@ package accounting
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -22,20 +23,22 @@ import (
 const (
 	members      = 64 // part of the format
 	visitReaders = 16
+	endOfText    = "\x00\x00" // in a key
 )
 
 // member names the part of an archive that has a host's visits. key starts with the host's.
 func member(key []byte) string {
-	const endOfText = "\x00\x00"
 	site := bytes.Index(key, []byte(endOfText)) + len(endOfText)
 	host := site + bytes.Index(key[site:], []byte(endOfText))
 	return fmt.Sprint(crc32.ChecksumIEEE(key[:host]) % members)
 }
 
+func siteOf(key []byte) string { return string(key[:bytes.Index(key, []byte(endOfText))]) }
+
 // MoveVisits archives visits until none are due.
 func (a *Archive) MoveVisits(ctx context.Context) error {
 	for {
-		w := visitWriter{draft: draft{}, archive: &queue.VisitArchive{FromMs: math.MaxInt64, ToMs: math.MinInt64}}
+		w := visitWriter{draft: draft{}, spent: newSpending("site", "user", "group"), archive: &queue.VisitArchive{FromMs: math.MaxInt64, ToMs: math.MinInt64}}
 		var c *queue.ArchiveVisits
 		err := a.Log.View(func(r pebble.Reader) (err error) {
 			c, err = queue.DueVisits(r, a.Batch, w.add)
@@ -46,6 +49,10 @@ func (a *Archive) MoveVisits(ctx context.Context) error {
 		}
 		if len(w.draft) > 0 {
 			c.Archive = w.archive
+			sums, err := proto.Marshal(w.spent.response())
+			if err := cmp.Or(err, w.draft.write(spentMember, sums)); err != nil {
+				return err
+			}
 			if c.Archive.Stored, err = a.store(ctx, w.draft, queue.VisitObjects(c.GetNumber())); err != nil {
 				return err
 			}
@@ -60,6 +67,7 @@ type visitWriter struct {
 	draft   draft
 	archive *queue.VisitArchive
 	row     []byte
+	spent   *spending
 }
 
 func (w *visitWriter) add(key, value []byte) error {
@@ -68,6 +76,7 @@ func (w *visitWriter) add(key, value []byte) error {
 		return err
 	}
 	w.archive.FromMs, w.archive.ToMs = min(w.archive.GetFromMs(), v.GetStartedMs()), max(w.archive.GetToMs(), queue.LastConcern(&v))
+	w.spent.visit(key, &v)
 	w.row = protowire.AppendBytes(protowire.AppendBytes(w.row[:0], key), value)
 	return w.draft.write(member(key), w.row)
 }
@@ -101,21 +110,28 @@ func (a *Archive) Visits(ctx context.Context, r pebble.Reader, req *api.VisitsRe
 
 func (a *Archive) readVisits(ctx context.Context, stored *api.Stored, req *api.VisitsRequest) (visits []*api.Visit, err error) {
 	host := queue.HostKey(req.GetSite(), req.GetHost())
-	rows, err := a.read(ctx, stored, member(host))
+	err = a.eachVisit(ctx, stored, member(host), host, func(_ []byte, v *api.Visit) {
+		if queue.Concerns(v, req) {
+			visits = append(visits, v)
+		}
+	})
+	return visits, err
+}
+
+// eachVisit calls fn with those of an archive's member whose keys have a prefix.
+func (a *Archive) eachVisit(ctx context.Context, stored *api.Stored, member string, prefix []byte, fn func(key []byte, v *api.Visit)) error {
+	rows, err := a.read(ctx, stored, member)
 	for len(rows) > 0 && err == nil {
 		key, n := protowire.ConsumeBytes(rows)
 		value, m := protowire.ConsumeBytes(rows[max(n, 0):])
 		if n < 0 || m < 0 {
-			return nil, fmt.Errorf("%s: %w", stored.GetObject(), protowire.ParseError(min(n, m)))
+			return fmt.Errorf("%s: %w", stored.GetObject(), protowire.ParseError(min(n, m)))
 		}
-		rows = rows[n+m:]
-		if !bytes.HasPrefix(key, host) {
-			continue
-		}
-		v := &api.Visit{}
-		if err = proto.Unmarshal(value, v); queue.Concerns(v, req) {
-			visits = append(visits, v)
+		if rows = rows[n+m:]; bytes.HasPrefix(key, prefix) {
+			v := &api.Visit{}
+			err = proto.Unmarshal(value, v)
+			fn(key, v)
 		}
 	}
-	return visits, err
+	return err
 }

@@ -216,3 +216,19 @@ func sites(parts []sums, all *sums, step float64) (list []*api.SiteHours) {
 	slices.SortFunc(list, func(a, b *api.SiteHours) int { return cmp.Compare(a.GetName(), b.GetName()) })
 	return list
 }
+
+// Lent returns the core-seconds that each site lent in a period. unlogged must have been taken from the Clerk before r was.
+func Lent(r pebble.Reader, unlogged []*Entry, fromMs, toMs, nowMs int64) (map[string]float64, error) {
+	sheets, err := read(r, unlogged, fromMs, toMs)
+	lent := map[string]float64{}
+	for _, s := range sheets {
+		end := max(min(s.toMs(), nowMs), s.fromMs()+1)
+		share := float64(min(end, toMs)-max(s.fromMs(), fromMs)) / float64(end-s.fromMs())
+		for _, row := range s.GetRows() {
+			if Kind(row.GetKind()) == siteCores && share > 0 {
+				lent[row.GetPlace()] += share * row.GetAmount()
+			}
+		}
+	}
+	return lent, err
+}

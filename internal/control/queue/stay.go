@@ -38,20 +38,26 @@ func (s *step) stay(c *Stay) {
 		s.Put(jobsKey(t.ID).U32(id.GetJob()), h)
 	}
 	a, end := proto.CloneOf(h.GetRuns()[i].GetAttempt()), s.now
+	v := s.visit("", a)
 	if cpu := h.GetRuns()[i].credible(c.GetCpuS()); cpu > 0 && a.GetUsage() == nil && s.Get(infoKey(id.GetTask()), info) {
 		payer := &task{Task: &Task{}, owner: s.user(info.GetUser())} // its own has left memory if it was cancelled
 		if groups := info.GetGroups(); len(groups) > 0 {
 			payer.Group = groups[0]
 		}
 		s.book(payer, a, &Account{CpuS: cpu})
+		if v.Spent != nil {
+			v.User, v.Spent.Group, v.Spent.CpuS = info.GetUser(), payer.Group, cpu
+		}
 	}
 	if ran := c.GetWallS() * 1000; ran > 0 && ran < float64(end-a.GetStartedMs()) {
 		end = a.GetStartedMs() + int64(ran)
 	}
 	givenUp := a.GetOutcome() == api.Outcome_OUTCOME_LOST || a.GetOutcome() == api.Outcome_OUTCOME_STOPPED
-	if v := s.visit("", a); (v.Unheard || givenUp && end > v.EndedMs+stopMs) && s.Get(infoKey(id.GetTask()), info) {
+	if (v.Unheard || givenUp && end > v.EndedMs+stopMs) && s.Get(infoKey(id.GetTask()), info) {
 		v.User, v.EndedMs, v.Unheard = info.GetUser(), max(end, v.EndedMs), false
-		s.fileVisit(a, v)
+		s.refileVisit(a, v)
+	} else if v.GetSpent().GetCpuS() > 0 {
+		s.refileVisit(a, v)
 	}
 }
 

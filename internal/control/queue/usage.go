@@ -104,7 +104,11 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 		spent.CpuS = run.credible(a.GetUsage().GetCpuS())
 	}
 	s.book(t, a, spent)
-	s.fileVisit(a, s.visit(t.User, a))
+	v := s.visit(t.User, a)
+	if v.Spent != nil {
+		v.Spent = &api.UsageRow{Group: t.Group, UsefulS: spent.UsefulS, LostS: spent.LostS, CpuS: spent.CpuS, Attempts: 1, Committed: spent.Committed}
+	}
+	s.fileVisit(a, v)
 }
 
 func (s *step) book(t *task, a *api.Attempt, spent *Account) {

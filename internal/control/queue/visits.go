@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	week = 7 * 24 * time.Hour
 	// visitWeeks is how many weeks' visits are kept. Time is the queue's age, so a clock that jumps costs none.
 	visitWeeks = 54
+	// VisitsKept is the least time for which they are.
+	VisitsKept = (visitWeeks - 1) * week
 	// longestUnheard is how long a pilot that is cut off may go on computing.
 	longestUnheard = 8 * time.Hour
 )
@@ -46,10 +49,25 @@ func (s *step) visit(user string, a *api.Attempt) *api.Visit {
 	if s.format >= formatPast07 && a.GetCause() == api.Cause_CAUSE_LOST {
 		v.Unheard, v.GivenUpMs = true, a.GetEndedMs()
 	}
+	if s.format >= formatPast08 {
+		v.Spent = &api.UsageRow{}
+	}
 	return v
 }
 
-func (s *step) fileVisit(a *api.Attempt, v *api.Visit) {
+func (s *step) fileVisit(a *api.Attempt, v *api.Visit) { s.Put(s.visitKey(a), v) }
+
+// refileVisit files a later word on an attempt. One of the same millisecond takes the place of the earlier, and so carries what that spent.
+func (s *step) refileVisit(a *api.Attempt, v *api.Visit) {
+	if earlier := (&api.Visit{}); v.Spent != nil && s.Get(s.visitKey(a), earlier) && earlier.Spent != nil {
+		earlier.Spent.CpuS += v.GetSpent().GetCpuS()
+		earlier.Spent.Group = cmp.Or(earlier.GetSpent().GetGroup(), v.GetSpent().GetGroup())
+		v.Spent = earlier.GetSpent()
+	}
+	s.fileVisit(a, v)
+}
+
+func (s *step) visitKey(a *api.Attempt) record.Key {
 	id := a.GetId()
 	key := visitsKey(s.week(), a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
 	if id.GetPiece() > 0 {
@@ -58,7 +76,7 @@ func (s *step) fileVisit(a *api.Attempt, v *api.Visit) {
 	if id.GetHandout() != 0 {
 		key = key.U64(id.GetHandout())
 	}
-	s.Put(key, v)
+	return key
 }
 
 func visit(user string, a *api.Attempt) *api.Visit {
@@ -88,6 +106,9 @@ func SumUpVisits(visits []*api.Visit, fromMs int64) []*api.Visit {
 			return 1 // after that of one that runs
 		}
 		return v.GetEndedMs()
+	}
+	for _, v := range visits {
+		v.Spent = nil
 	}
 	slices.SortFunc(visits, func(a, b *api.Visit) int { return cmp.Or(order(a, b), cmp.Compare(knownEnd(b), knownEnd(a))) })
 	visits = slices.CompactFunc(visits, func(a, b *api.Visit) bool { return order(a, b) == 0 })
@@ -187,6 +208,14 @@ func Visits(r pebble.Reader, req *api.VisitsRequest, limit int) (visits []*api.V
 		})
 	}
 	return visits, err
+}
+
+// EachVisit calls fn with those that have not been archived. A key is as in DueVisits.
+func EachVisit(r pebble.Reader, fn func(key []byte, v *api.Visit)) error {
+	return record.Each(r, weekKeys(0), weekKeys(math.MaxUint32), func(key record.Key, v *api.Visit) (bool, error) {
+		fn(key[len(weekKeys(0)):], v)
+		return true, nil
+	})
 }
 
 // LiveVisits lists the attempts that are on a host now and were bound by toMs.

@@ -3,12 +3,15 @@ package userapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/accounting"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
@@ -22,17 +25,36 @@ func (svc *Service) endOf(toMs int64) int64 {
 
 // Usage implements api.AccountsHandler.
 func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.UsageResponse, error) {
-	by, known := map[string]queue.By{"site": queue.BySite, "user": queue.ByUser, "group": queue.ByGroup}[req.GetBy()]
-	if !known {
-		return nil, invalid("usage is kept by site, user or group, not by %.40q", req.GetBy())
+	ways, by := map[string]queue.By{"site": queue.BySite, "user": queue.ByUser, "group": queue.ByGroup}, strings.SplitN(req.GetBy(), ",", 4)
+	for i, name := range by {
+		if ways[name] == 0 || slices.Contains(by[:i], name) {
+			return nil, invalid("usage is kept by site, user or group, not by %.40q", req.GetBy())
+		}
 	}
-	to := svc.endOf(req.GetToMs())
-	if to < req.GetFromMs() {
+	asked := queue.Period{FromMs: req.GetFromMs(), ToMs: svc.endOf(req.GetToMs())}
+	const dayMs = 24 * 3600 * 1000
+	days := queue.Period{FromMs: asked.FromMs / dayMs * dayMs, ToMs: (asked.ToMs/dayMs + 1) * dayMs}
+	exact := days
+	if req.GetExactFrom() {
+		exact.FromMs = asked.FromMs
+	}
+	if req.GetExactTo() {
+		exact.ToMs = asked.ToMs
+	}
+	if exact.ToMs < exact.FromMs || exact == days && asked.ToMs < asked.FromMs {
 		return nil, invalid("the period ends before it begins")
 	}
 	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.UsageResponse, error) {
-		rows, err := svc.Archive.Usage(ctx, r, by, queue.Period{FromMs: req.GetFromMs(), ToMs: to})
-		return &api.UsageResponse{Rows: rows}, err
+		if len(by) > 1 || exact != days {
+			rows, err := svc.exactUsage(ctx, r, by, exact)
+			if !errors.Is(err, accounting.ErrOnlyDays) {
+				return &api.UsageResponse{Rows: rows, FromMs: exact.FromMs, ToMs: exact.ToMs}, err
+			} else if len(by) > 1 {
+				return nil, invalid("%v: ask for a later period with --from", err)
+			}
+		}
+		rows, err := svc.Archive.Usage(ctx, r, ways[by[0]], asked)
+		return &api.UsageResponse{Rows: rows, FromMs: days.FromMs, ToMs: days.ToMs, WholeDays: exact != days}, err
 	})
 }
 
