@@ -40,10 +40,11 @@ func TestASlowLinkIsNamedAfterwardsAndByTheNextLeader(t *testing.T) {
 			t.Fatalf("%s took %v s, for %v", what, takenS, causes)
 		}
 	}
+	status := must(g.Admin.Status(t.Context(), must(strconv.ParseUint(task, 10, 64))))
 	ask := func() {
-		why := must(g.Admin.Tasks.Why(t.Context(), &api.WhyRequest{Task: must(strconv.ParseUint(task, 10, 64))}))
+		why := must(g.Admin.Tasks.Why(t.Context(), &api.WhyRequest{Task: status.GetTask()}))
 		check("the task", why.GetHours()[0].GetTakenS(), why.GetHours()[0].GetCauses())
-		night := must(g.Admin.Accounts.Report(t.Context(), &api.HoursRequest{}))
+		night := must(g.Admin.Accounts.Report(t.Context(), &api.HoursRequest{ToMs: status.GetEndedMs()}))
 		check("the night", night.GetTakenS(), night.GetCauses())
 		if night.GetBounds()[0].GetResource() != "links" || night.GetOverBound() < 1 {
 			t.Errorf("the night took %v times the first of %v", night.GetOverBound(), night.GetBounds())
