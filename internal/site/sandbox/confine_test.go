@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -135,5 +136,16 @@ func TestPinnedProgramsKeepToProcessorsOfTheirOwn(t *testing.T) {
 	defer giveBack()
 	if got := uses(1); got != fmt.Sprint("1 ", cores[2]) {
 		t.Errorf("beside one that has the first two, the next has %s", got)
+	}
+}
+
+func TestASignalDoesNotFailAConfinedProgramsListen(t *testing.T) {
+	c := confined(t, fence.Confinement{GridOnly: true})
+	if !c.Traces() || runtime.GOARCH != "amd64" {
+		t.Skip("only a tracer on amd64 can have the call repeated")
+	}
+	const storm = "import signal as s; s.signal(s.SIGALRM, lambda *_: 0); s.setitimer(s.ITIMER_REAL, 1e-3, 1e-3); "
+	if got := try(t, c, storm+"[create_server(('127.0.0.1', 0)).close() for _ in range(1000)]; s.setitimer(s.ITIMER_REAL, 0); print('all')"); got != "all" {
+		t.Error(got)
 	}
 }

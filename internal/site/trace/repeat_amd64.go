@@ -24,11 +24,11 @@ func repeatCall(th *thread) bool {
 
 func cannotRepeat(*thread) bool { return false }
 
-// repeatConnect is for a thread that is stopped at a signal. See Options.Connecting.
+// repeatConnect is for a thread that is stopped at a signal. See Options.Connecting. A fence may make its listen too, which never waits otherwise.
 func repeatConnect(th *thread, waits func(thread int) bool) {
 	const restartIfAsked, restartAlways = ^uint64(512 - 1), ^uint64(513 - 1) // -ERESTARTSYS and -ERESTARTNOINTR
 	var regs registers
-	if regs.save(th) && regs.Orig_rax == unix.SYS_CONNECT && regs.Rax == restartIfAsked && !waits(th.id) {
+	if regs.save(th) && regs.Rax == restartIfAsked && (regs.Orig_rax == unix.SYS_LISTEN || regs.Orig_rax == unix.SYS_CONNECT && !waits(th.id)) {
 		regs.giveResult(th, restartAlways)
 	}
 }
