@@ -46,9 +46,8 @@ func BenchmarkAgedGrid(b *testing.B) {
 	}
 	archiveAfter(b, g, 1)
 	old := run()
-	g.Eventually("it is archived", func() bool {
-		return must(queue.ReadProgress(openBackup(b, g), old)).GetArchived() > 0
-	})
+	isArchived := func(task uint64) bool { return areArchived(g, fmt.Sprint(task)) }
+	g.Eventually("it is archived", func() bool { return isArchived(old) })
 	archiveAfter(b, g, 0)
 	before := bytesByKind(openBackup(b, g))
 	recent := run()
@@ -92,8 +91,11 @@ func BenchmarkAgedGrid(b *testing.B) {
 	}
 	timed("backup-only", func() { restore("--backup-only") }, commits)
 	timed("restore", func() { restore() }, commits)
+	join := func(what, name string) {
+		timed(what, func() { start(name) }, func() bool { m := standings(g)[name]; return m.State == "follower" && m.Detail == "" })
+	}
 	for _, name := range members[1:] {
-		timed("member", func() { start(name) }, func() bool { m := standings(g)[name]; return m.State == "follower" && m.Detail == "" })
+		join("member", name)
 	}
 	timed("store", func() { empty("store-0", "tail"); start("store-0") }, func() bool {
 		_, err := os.Stat(filepath.Join(g.Process("store-0").Dir, "tail", "state.v1"))
@@ -101,7 +103,26 @@ func BenchmarkAgedGrid(b *testing.B) {
 	})
 	leader, _ := leaderOf(g)
 	timed("failover", func() { g.Kill(leader) }, commits)
-	timed("restart", func() { start(leader) }, func() bool { m := standings(g)[leader]; return m.State == "follower" && m.Detail == "" })
+	join("restart", leader)
+	if whole == 0 {
+		return
+	}
+
+	// As after an upgrade, all that is whole is now due at once. A new leader begins without a rest.
+	archiveAfter(b, g, 1)
+	leader, _ = leaderOf(g)
+	g.Kill(leader)
+	join("restart", leader)
+	var slowest time.Duration
+	timed("archiving", func() {}, func() bool {
+		for range 50 {
+			began := time.Now()
+			commits()
+			slowest = max(slowest, time.Since(began))
+		}
+		return isArchived(counters.Tasks)
+	})
+	b.ReportMetric(slowest.Seconds(), "slowest-job-s")
 }
 
 // openBackup returns the grid's state.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,20 +26,24 @@ func archiveAfter(t testing.TB, g *gridtest.Grid, seconds float64) {
 // awaitArchive returns once a backup, which is left as "archived", has the tasks but no record of their jobs.
 func awaitArchive(t *testing.T, g *gridtest.Grid, tasks ...string) {
 	archiveAfter(t, g, 1)
-	g.Eventually("the jobs' records have left the state", func() bool {
-		g.Run("admin", "backup", "archived")
-		archived := 0
-		must(disk.Scan(bytes.NewReader(must(os.ReadFile(filepath.Join(g.Work, "archived")))), func(key, value []byte) error {
-			for _, task := range tasks {
-				if p := new(queue.Progress); bytes.Equal(key, append(keys.Key("qt").U64(must(strconv.ParseUint(task, 10, 64))), 'p')) &&
-					proto.Unmarshal(value, p) == nil && p.GetArchived() > 0 {
-					archived++
-				}
-			}
-			return nil
-		}))
-		return archived == len(tasks)
-	})
+	g.Eventually("the jobs' records have left the state", func() bool { return areArchived(g, tasks...) })
+}
+
+func areArchived(g *gridtest.Grid, tasks ...string) bool {
+	g.Run("admin", "backup", "archived")
+	backup := must(os.Open(filepath.Join(g.Work, "archived")))
+	defer backup.Close()
+	left := map[string]bool{}
+	for _, task := range tasks {
+		left[string(keys.Key("qt").U64(must(strconv.ParseUint(task, 10, 64))))+"p"] = true
+	}
+	must(disk.Scan(backup, func(key, value []byte) error {
+		if p := new(queue.Progress); left[string(key)] && proto.Unmarshal(value, p) == nil && p.GetArchived() > 0 {
+			delete(left, string(key))
+		}
+		return nil
+	}))
+	return len(left) == 0
 }
 
 func TestATaskWhoseRecordsHaveMovedToTheStoresServesAsBefore(t *testing.T) {

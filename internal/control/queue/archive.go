@@ -69,7 +69,8 @@ func Unarchived(r pebble.Reader, from uint64, endedByMs int64, due func(task uin
 			return true, nil
 		}
 		if unbroken = false; v.Progress.unended() > 0 || v.Progress.GetEndedMs() > endedByMs {
-			return v.Progress.GetSubmittedMs() <= endedByMs, nil
+			// Later tasks are younger still, unless this one was dated by a clock that has been set back since.
+			return v.Progress.GetSubmittedMs() <= endedByMs || v.Progress.GetSubmittedMs() > counters.GetNowMs(), nil
 		}
 		deliveries, err := Deliveries(r, cmp.Or(v.Progress.GetRetryOf(), task))
 		return err == nil && (slices.ContainsFunc(deliveries, func(d *Delivery) bool { return !d.GetClosed() }) || due(task)), err

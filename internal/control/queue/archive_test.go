@@ -311,3 +311,16 @@ func TestNothingIsArchivedWhileRelease08MayApplyTheLog(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestATaskFromTheFutureHoldsUpNoOther(t *testing.T) {
+	m := newRuled(t)
+	m.now = m.now.AddDate(10, 0, 0)
+	m.runAll(newInfo("ada", 1))
+	m.now = m.now.AddDate(-10, 0, 0)
+	task := m.runAll(newInfo("ada", 1))
+	var due []uint64
+	_, err := Unarchived(m.db, 0, m.now.UnixMilli(), func(task uint64) bool { due = append(due, task); return true })
+	if m.check(err); !slices.Equal(due, []uint64{task}) {
+		t.Errorf("%v are due", due)
+	}
+}
