@@ -21,6 +21,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/crash"
@@ -141,6 +142,9 @@ func (a *Archive) move(ctx context.Context, task uint64) error {
 
 // store completes a volume, under a name that no other leader will give.
 func (a *Archive) store(ctx context.Context, task uint64, records *queue.JobRecords, volume *queue.Volume) (err error) {
+	if err := volume.NoteHomes(records, placement.Home); err != nil {
+		return err
+	}
 	var sealed []byte
 	if sealed, volume.Key, err = pack(records); err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 )
 
 // Jobs' histories and plans are nearly all of the state, and hardly change once their task has ended. So the leader then writes them
-// to the stores, in volumes of consecutive jobs, and logs where they went. A task keeps its Info, its Progress and a byte for each job.
+// to the stores, in volumes of consecutive jobs, and logs where they went. A task keeps its Info, its Progress and two bytes for each job.
 //
 //	in the state: as while the task was open.
 //	stored:       a volume is on two stores, and nothing refers to it. If the leader dies now, it is never read.

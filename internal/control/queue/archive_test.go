@@ -324,3 +324,26 @@ func TestATaskFromTheFutureHoldsUpNoOther(t *testing.T) {
 		t.Errorf("%v are due", due)
 	}
 }
+
+func TestWhereArchivedOutputsBelongIsKnownWithoutTheirVolume(t *testing.T) {
+	for _, regions := range [][]string{{""}, {"r0"}, {"r0", "", "r2"}} {
+		m := newRuled(t)
+		task := m.runAll(newInfo("ada", 20))
+		home := func(a *api.Attempt) string { return regions[int(a.GetId().GetJob())%len(regions)] }
+		for range 2 {
+			c := m.prepare(task, 600)
+			volume := c.GetArchiveJobs().GetVolume()
+			m.check(volume.NoteHomes(m.stores[volume.GetStored().GetObject()], home))
+			m.check(m.do(c).Err)
+		}
+		p, err := ReadProgress(m.db, task)
+		m.check(err)
+		for job := range uint32(20) {
+			a := &api.Attempt{Id: &api.AttemptID{Task: task, Job: job, Attempt: 1}}
+			got, noted, err := ArchivedHome(m.db, api.AttemptObject(a.GetId()))
+			if m.check(err); noted != (job < p.GetArchived()) || noted && got != home(a) || p.GetArchived() == 20 {
+				t.Errorf("with %q and %d jobs archived, job %d belongs in %q (%v)", regions, p.GetArchived(), job, got, noted)
+			}
+		}
+	}
+}

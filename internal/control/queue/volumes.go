@@ -55,22 +55,28 @@ func (vs *volumes) open(volume *Volume) (err error) {
 
 // holding returns the records of the volume that has a job, or nil if none has.
 func (vs *volumes) holding(job uint32) (*JobRecords, error) {
-	has := func(v *Volume) bool { return v.GetFirst() <= job && job < v.GetEnd() }
-	if has(vs.last) {
-		return vs.records, nil
-	}
-	var next *Volume
-	err := record.Each(vs.r, volumeKeys(vs.task).U32(job), volumeKeys(vs.task).End(), func(_ record.Key, v *Volume) (bool, error) {
-		next = v
-		return false, nil
-	})
-	if err != nil || !has(next) {
-		return nil, err
-	}
-	if err := vs.open(next); err != nil {
-		return nil, err
+	if !vs.last.has(job) {
+		volume, err := volumeOf(vs.r, vs.task, job)
+		if volume == nil {
+			return nil, err
+		} else if err := vs.open(volume); err != nil {
+			return nil, err
+		}
 	}
 	return vs.records, nil
+}
+
+func (v *Volume) has(job uint32) bool { return v.GetFirst() <= job && job < v.GetEnd() }
+
+// volumeOf returns the volume that has a job, or nil.
+func volumeOf(r pebble.Reader, task uint64, job uint32) (volume *Volume, err error) {
+	err = record.Each(r, volumeKeys(task).U32(job), volumeKeys(task).End(), func(_ record.Key, next *Volume) (bool, error) {
+		if next.has(job) {
+			volume = next
+		}
+		return false, nil
+	})
+	return volume, err
 }
 
 // archivedHistory returns a job's history as its volume has it, encoded.

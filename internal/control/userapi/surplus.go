@@ -41,6 +41,12 @@ func (c custody) homes(ctx context.Context, objects []string) (map[string]string
 	homes := map[string]string{}
 	return homes, c.front.View(ctx, func(r pebble.Reader) error {
 		for _, object := range objects {
+			if home, noted, err := queue.ArchivedHome(r, object); err != nil {
+				return err
+			} else if noted {
+				homes[object] = home
+				continue
+			}
 			job, run, err := queue.Maker(r, object)
 			if record.IsRefusal(err) { // its record is gone, so it stays where it is
 				continue
