@@ -163,7 +163,7 @@ func bounds(parts []sums, all *sums, h *api.Hours) []*api.Bound {
 			has := parts[i].total(supply)
 			seconds, need = seconds+h.GetTakenS()/columns*min(1, need/has), need-has
 		}
-		return seconds
+		return min(seconds, h.GetTakenS())
 	}
 	list := []*api.Bound{
 		{Resource: "cores", Seconds: until(lentCores, all.total(Running)), Text: "the work that was kept, over the cores that were lent"},
