@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/factory/backend"
 )
 
@@ -86,7 +85,7 @@ func (f *Factory) start(ctx context.Context, n int) error {
 	for _, c := range calls {
 		for _, name := range c.names {
 			f.ask(name, now, now.Add(2*timeout+f.backend.Lag()))
-			f.Pilots[name].Key = auth.KeyID(f.token.Token())
+			f.Pilots[name].Key = f.jobKey
 		}
 	}
 	saveErr := f.save()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/secret"
@@ -41,6 +42,7 @@ type Factory struct {
 	release release
 	dryRun  bool
 
+	jobKey      uint32 // of the token in job
 	newestKey   uint32 // as the grid last said
 	saved       []byte // the ledger as it is on disk
 	listFailure string // why the last two or more lists failed
@@ -55,7 +57,7 @@ func New(ctx context.Context, cfg *Config, log *slog.Logger) (*Factory, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.token = cfg.heldToken()
+	f.token, f.jobKey = cfg.heldToken(), auth.KeyID(cfg.invitation.GetToken())
 	grid := dial.WithToken(dialer.Matchmakers(f.allMatchmakers), f.token.Token)
 	f.grid = api.NewGridClient(grid, dial.MatchmakerURL)
 	f.demand, f.release = api.NewDemandClient(grid, dial.MatchmakerURL), release{cfg: cfg, grid: api.NewReleasesClient(grid, dial.MatchmakerURL)}

@@ -20,6 +20,9 @@ func (c *Config) heldToken() *sitetoken.Held {
 
 // followKey renews the site's token after a rotation, and gives new pilots the new one.
 func (f *Factory) followKey(ctx context.Context) error {
+	if f.newestKey <= f.jobKey {
+		return nil
+	}
 	f.token.Follow(ctx, f.grid, f.newestKey, f.log)
 	job := f.job
 	var err error
@@ -33,7 +36,7 @@ func (f *Factory) followKey(ctx context.Context) error {
 		}
 		f.backend = renewed
 	}
-	f.job = job
+	f.job, f.jobKey = job, auth.KeyID(f.token.Token())
 	return nil
 }
 
