@@ -322,7 +322,7 @@ func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan
 	}
 	t.keepText(variants)
 	if program := t.info.GetSpec().GetProgram(); program.GetSample() != 0 {
-		program.SampleStretches = split.SampleStretches
+		program.SampleStretches = split.SampleStretches(program.GetSample())
 	}
 	t.info.Trial, err = split.Jobs(spec, in, func(plan *queue.Plan) error {
 		if err := cmp.Or(t.seed(plan), t.seconds.pair(plan)); err != nil {
