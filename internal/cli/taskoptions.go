@@ -149,7 +149,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Uint32Var(&o.SeedsPerFile, "seeds-per-file", 0, fmt.Sprintf("with --entries and {seed}: set aside `N` seeds for each file, which can then have so many ranges (default %d)", api.DefaultSeedsPerFile))
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
 	f.Var(&o.AlsoRead, "also-read", "with --entries, let every range read the file's objects or folders of these `NAMES` or patterns, as in Runs,meta/*; may repeat (default: only the first range may, since each would count them)")
-	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, evenly spread (default all)")
+	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, in up to 8 stretches (default all)")
 	f.BoolVar(&o.Preview, "preview", false, "with --entries, begin with short ranges, spread over the datasets and files, so that tess partial soon has a fair picture")
 	f.BoolVar(&o.StayUp, "stay-up", false, "start the program once, and let it ask for one step after another, as tess.steps() does in Python")
 	f.Var(&o.Starter, "starter", "have this `CMD` fork the programs, so that its imports are done once; the Python package sets it")

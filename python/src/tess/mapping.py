@@ -239,7 +239,8 @@ def map(
             includes your own modules, but not installed ones. A further parameter named `chunk` gets a tess.Chunk.
         dataset: One of ROOT files, or several. Or else give `input_task`.
         tree: The TTree or RNTuple in each file.
-        columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, all.
+        columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, those that the function's
+            source names, or all if it may use others.
             A function that reads `chunk.url` itself may ask for none, with [].
         reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative. Without it,
             histograms, Counters, sets and dictionaries join themselves, and anything else must be wrapped in
@@ -278,6 +279,11 @@ def map(
         raise UsageError('with_ and friend take a dictionary, such as {"model": "DATASET"} or {"model": task}')
     some, friends = (optional,) if isinstance(optional, str) else tuple(optional), tuple(options.get("friend", ()))
     reading = parcel.Reading(tree, names, chunk_size, starts_small, some, friends)
+    if names is None and not friends:
+        with suppress(ImportError):  # a session may do without awkward
+            from tess.columns import used_by
+
+            reading = reading._replace(used=used_by(fn))
     work = parcel.Work(fn, setup, is_checked, reading, reduce, chunk.is_wanted(fn))
     if not work.takes_chunk and (options.get("each") or options.get("with_")):
         raise UsageError("with each= or with_=, the function needs a parameter named chunk, as in fn(events, chunk)")
@@ -296,6 +302,8 @@ def map(
     given |= parcel.traced(options)
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     given["columns"] = _hint(names and [_within(name, friends) for name in (*names, *some)])
+    if reading.used is not None:
+        given["columns"] = None  # the grid learns those that its files have
     repeatable = bool(options.get("key") or options.get("reuse"))
     sent, members = parcel.pickled(work, send, repeatable)
     wanted, barred = parcel.early(sent, repeatable)

@@ -59,6 +59,7 @@ class Reading(NamedTuple):
     starts_small: bool = False  # whether a process cuts an early range short, to send it home
     optional: tuple[str, ...] = ()  # columns that a file may lack
     friends: tuple[str, ...] = ()
+    used: tuple[str, ...] | None = None  # with no columns: all the names that the function can ask for
 
 
 class Given(NamedTuple):

@@ -168,7 +168,7 @@ class Reader:
             self._facts = self._look()
         else:
             with self._source(url) as source:
-                self._key = repr((source.tag, name, self._reading.columns, self._reading.optional))
+                self._key = repr((source.tag, name, self._reading.columns, self._reading.optional, self._reading.used))
             if not (found := self._shelf.get(key := (self._key, self._reading.chunk_size), 0, 1)):
                 self._shelf.put(key, 0, 1, (found := [(self._look(), 0, 1)])[0][0])
             self._facts = found[0][0]
@@ -179,6 +179,12 @@ class Reader:
         present = [c for c in reading.optional if c in tree or tree.keys(filter_name=c)]
         if reading.columns is not None:
             chosen = {"filter_name": [self._filter(column) for column in (*reading.columns, *present)]}
+        elif reading.used is not None and tree.classname != "ROOT::RNTuple":
+            branches = [branch for branch in tree.itervalues() if branch.name in reading.used]
+            if all(
+                branch.top_level and not branch.branches for branch in branches
+            ):  # or a field may be made of several
+                chosen = {"filter_name": [glob.escape(branch.name) for branch in branches]}
 
         def entries(size: int | str) -> int:
             measured = chosen if chosen.get("filter_name") else {}
