@@ -17,7 +17,8 @@ def helper(_other, events):
 
 
 def selects(events):
-    mask = (events.a > 1) & (events["b"] < 2)
+    mask = (events.a > 1) | (events.a < 0)
+    mask &= events["b"] < 2
     good = events[mask][ak.any(events.d > 0, axis=1)]
     events = good[:10]
     return [len(events), helper(0, good), [events.e * scale for scale in (1, 2)]]

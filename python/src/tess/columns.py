@@ -53,6 +53,10 @@ def _definition(code: CodeType) -> ast.FunctionDef | ast.Lambda:
     return nodes[0]
 
 
+def _joins_cuts(node: ast.AST) -> bool:
+    return isinstance(node, ast.AugAssign) and isinstance(node.op, ast.BitAnd | ast.BitOr)
+
+
 def _asked(fn: object, place: int, depth: int) -> Iterator[str]:
     if type(fn) is not FunctionType or place >= (code := fn.__code__).co_argcount or not depth:
         raise _Doubt
@@ -75,7 +79,7 @@ def _asked(fn: object, place: int, depth: int) -> Iterator[str]:
             case ast.Name(id=name) if name not in seen and not any(
                 isinstance(n, ast.arg) and n.arg == name for n in nodes
             ):
-                made = [parents[one] for one in named(name, ast.Store)]
+                made = [m for one in named(name, ast.Store) if not _joins_cuts(m := parents[one])]
                 return bool(made) and all(isinstance(m, ast.Assign) and is_cut(m.value, seen | {name}) for m in made)
         return False
 
