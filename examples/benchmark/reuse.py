@@ -53,7 +53,7 @@ def mapped(seconds: float, **options: Any) -> tuple[list[int], object]:
         return tess.Sum(np.histogram(events.x.to_numpy(), 2500, (0, 1))[0])
 
     task = tess.map(fill, **options)
-    return list({task.id, task.final_id}), task.result().tolist()
+    return list({task.id, task.last_id}), task.result().tolist()
 
 
 def measure(name: str, work: Callable[..., tuple[list[int], object]], seconds: float, **options: Any) -> object:

@@ -86,7 +86,8 @@ def test_kept_events_are_the_files_whatever_the_ranges_and_earlier_functions(own
 def test_a_pool_reads_its_columns_only_at_first(own_grid):
     with tess.Pool(slots=1) as pool:
         tasks = []
-        for _ in range(4):
+        for pause in (0, 0, 0, 6):  # after which a worker has been stopped
+            time.sleep(pause)
             tasks.append(pool.map(count, "wide", columns="x1*"))
             assert tasks[-1].result() == 100_000
     assert bytes_read(tasks[-1]) < bytes_read(tasks[0]) / 10

@@ -152,7 +152,7 @@ class MapTask(Task, Generic[T]):
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
         start = time.monotonic()
         self._wait(timeout, progress, None)  # get gives the warnings
-        if self.id not in _few and self.last_id != self.final_id:
+        if self.id not in _few and self.last_id != self.final_id:  # which has just submitted the merge
             self._wait(_left(timeout, start), False, None)
         joined: dict[str, joins.Part] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
