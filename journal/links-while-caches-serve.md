@@ -12,3 +12,8 @@ One machine's shaper gives each connection its own turn and drops nothing, so it
 1. In which step does a fetch lose its time while the card is full, and does covering the lag of requests fill the link? One of two like regions keeps the old rule, on 2,004 slots and 27 machines.
 2. What does the leader spend four cores on?
 3. What do commits wait behind after a cut?
+
+After two runs on 27 machines, these need the 8,008 slots of the first study, since there the limit is that of seven regions and 49 caches:
+
+4. With cards that queue and drop nothing, as real ones do, how far is the model from a real night?
+5. On the first study's own rig and folder, what has become of its 2.00?
