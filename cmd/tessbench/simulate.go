@@ -135,6 +135,7 @@ func newSimulateCommand() *cobra.Command {
 	addWeightsFlag(cmd, &changed)
 	f.BoolVar(&tight, "tight-bound", false, "also compare with a bound that counts copies between regions; some seconds a run")
 	f.StringVar(&model.First, "first", "", "hear the pilots of this `region` a moment before the others")
+	f.Float64Var(&model.Goodput, "goodput", 0, "with --as-replayed, for a replay on many machines: the `share` of a link's or a cache's rate that plain TCP gets there")
 	f.BoolVar(&model.AsReplayed, "as-replayed", false, "do as a replay's grid does: take an hour unsaved to be 60 leases, and know no rate of a cache or a site")
 	addWhatIfFlags(cmd, &model.Product)
 	f.BoolVar(&model.Factories, "factories", false, "start the clouds' machines where a budget that their factories share would have them")

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/tess/internal/bench/scenario"
@@ -20,6 +21,8 @@ type file struct {
 	origin  *origin
 	copies  *replica // the first, of any region
 	hasTree bool
+	// description is the blocks at both ends, which say where its columns are.
+	description int32
 }
 
 // source is the origin that sends a file now, or nil. Caches choose among mirrors by the file's id.
@@ -105,15 +108,19 @@ func (w *world) loadData() {
 	w.files = make([]file, len(w.Files))
 	for i, f := range w.Files {
 		w.files[i] = file{size: f.Size, origin: w.origins[f.Origin]}
+		if w.AsReplayed { // whose files are small, though blocks are not
+			w.files[i].description = 2 * content.BlockSize
+		}
 	}
+	goodput := cmp.Or(w.Goodput, 1)
 	w.byName, w.caches = map[string]*region{}, map[string]*cache{}
 	for _, r := range w.Regions {
 		reg := &region{
-			name: r.Name, rate: r.LinkBytesPerS, out: &pipe{}, in: &pipe{}, software: map[scenario.Label]bool{},
+			name: r.Name, rate: goodput * r.LinkBytesPerS, out: &pipe{}, in: &pipe{}, software: map[scenario.Label]bool{},
 			files: w.files, ranks: map[int32]schedule.Rank{}, seen: map[int32]holding{},
 		}
 		for _, n := range r.CacheNodes {
-			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(n.ServeBytesPerS)}
+			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(goodput * n.ServeBytesPerS)}
 			reg.caches = append(reg.caches, w.caches[n.Name])
 		}
 		w.regions, w.byName[r.Name] = append(w.regions, reg), reg

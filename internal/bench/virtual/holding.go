@@ -29,7 +29,8 @@ func (b blocks) part(f *file, columns *scenario.Selection) float64 {
 	if columns == nil {
 		return whole
 	}
-	return min(whole, math.Ceil(whole*columns.Cover(int64(b))))
+	cover := columns.Cover(int64(b))
+	return min(whole, math.Ceil(whole*cover+(1-cover)*float64(f.description)/64))
 }
 
 func widen(held, wanted *scenario.Selection) *scenario.Selection {

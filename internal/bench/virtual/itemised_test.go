@@ -63,6 +63,16 @@ func TestTheModelChargesForWhatRealProcessesPay(t *testing.T) {
 			happen(s, 15, scenario.Kill, scenario.KindOrigin, "o", 0, 0)
 			happen(s, 16, scenario.Join, scenario.KindOrigin, "o", 0, 0)
 		}, finishS: 16 + 20 + 2},
+		"packets' headers": {change: func(s *night) { s.Regions[0].LinkBytesPerS = 2e7 }, Options: Options{Goodput: 0.8}, finishS: 125},
+		// A column takes two blocks, and so do the ends of its file.
+		"the descriptions of a replay's small files": {change: func(s *night) {
+			s.Regions[0].LinkBytesPerS, s.ColumnSets[0].Columns = 2e5, []string{"0"}
+			for i := range s.Layouts[0].Columns {
+				s.Layouts[0].Columns[i].Bytes = 200_000
+			}
+			s.Layouts[0].Columns[0].Bytes = 16 << 10
+			eachJob(s, func(j *scenario.Job) { j.Columns = "fifth" })
+		}, Options: Options{AsReplayed: true}, finishS: 200 * 4 * 16384 / 2e5},
 		"a start for each job": {change: func(s *night) { s.StartS = 6 }, finishS: 5 * 8},
 		"and for each step and merge": {change: func(s *night) {
 			s.StartS = 6

@@ -78,7 +78,9 @@ func (w *world) sendOn(a *attempt, by *store) {
 }
 
 // spills reports whether r has too few stores for all of an output's copies. A replay on one machine keeps two.
-func (w *world) spills(r *region) bool { return len(r.stores) < placement.Usual && !w.AsReplayed }
+func (w *world) spills(r *region) bool {
+	return len(r.stores) < placement.Usual && (!w.AsReplayed || w.Goodput > 0)
+}
 
 func deliver(w *world, bytes float64, from *region, by *store) {
 	w.undelivered++

@@ -37,6 +37,10 @@ type Options struct {
 	// which it stands for, and tells the leader no rate of a cache or a site. It is off because that keeps far fewer jobs on steady machines than a real night would. Turn it on to compare with a replay;
 	// see journal/model-check.md.
 	AsReplayed bool
+	// Goodput, if set, is the share of the rates of links and caches that files' bytes get, where packets have headers and are lost. A replay then also keeps three copies.
+	// It is off because a scenario's rates, and so its bound, are those of files' bytes. Set it to what plain TCP gets, to compare with a replay on many machines;
+	// see journal/links-while-caches-serve.md.
+	Goodput float64
 	// UnnamedColumns has no user name any columns, so that a task's are known only once one of its jobs has read a file and reported.
 	UnnamedColumns bool
 	// Factories has the clouds' machines started by factories that share a budget, and so where the plan wants them. It is off because
