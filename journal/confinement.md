@@ -27,4 +27,9 @@ Control groups' quotas need delegation, which most batch systems do not give. Af
 I first pinned the supervisor's thread and let programs inherit that. The test's second program kept the first's processors, since traced programs come from a thread that is made once. The child now pins itself.
 Pilots on one machine tell each other their processors by abstract sockets. A processor is whatever the kernel numbers, so two jobs may share a physical core.
 
+The job of one core that used 1.89 without the flag uses 1.00 with it. The cost of the filters and of the question to `sock_diag` was not measured.
+
+Under a timer of 1 kHz, the fence's `listen` gave Python an `EINTR`, as its `connect` once had. The tracer now has that repeated too, on amd64.
+Tried by hand under these flags, with a mock name server in a namespace of its own: names, Dask, `multiprocessing`, ROOT over `root://`, a pilot without root, and an `--auto-save` job that kept its open stream through a downtime. Images were not.
+
 All three are off by default. Pinning wastes idle processors, and refuses machines that lend more slots than they have processors.

@@ -22,3 +22,4 @@ A downtime is in the directory, so each change wakes every pilot, and a site's t
 
 The dispatcher took the drain from its node's copy of the directory, which comes by a long poll, after the admin's answer. It now reads sites' states from the log's own copy, which also covers a new leader.
 The call returns once the loop has seen the change and every earlier binding at the site is logged. It waits up to 5 s more for their pilots to list them.
+Without the fix, 21 of 30 drains in `TestNoJobStartsOnceADrainHasReturned` were followed by 1 to 4 starts. With it, none of 10 was.

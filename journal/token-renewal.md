@@ -26,10 +26,15 @@ A read-only file, a token on the command line and a `pilot.token_file` elsewhere
 - A factory's queued pilots have the old token in their scripts. Withdrawing them would lose their places, so the retirement waits for them.
 - A new leader has heard nobody. It answers "unavailable" for a lease, which makes tests that retire a key on a fresh grid with the default lease a minute longer.
 
+## Measured
+
+Two runs on one busy machine had 24 pilots on two shared token files, a lease of 6 s and 2,400 jobs of 0.7 s. Each had two rotations and two downtimes, and the leader was killed after each of those four.
+A plain `retire` passed 7 s after each leader's restart. No pilot was shut out, no job ran twice, and every output was right.
+
 ## What stays open
 
 - A factory whose cycle is longer than a lease can be missed just after an election. It is shut out only if it had not renewed by then.
-- Every pilot calls the leader once, within a quarter of a lease, and backs off if that fails. One write to the log serves a whole site. This was not tried with more than a few pilots.
+- Every pilot calls the leader once, within a quarter of a lease, and backs off if that fails. One write to the log serves a whole site. This was not tried with more than 24 pilots.
 - `restore --backup-only` to before a rotation loses the new key, and so the renewed tokens.
 
 ## The admin's log
