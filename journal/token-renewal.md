@@ -41,4 +41,4 @@ A plain `retire` passed 7 s after each leader's restart. No pilot was shut out, 
 
 An interceptor that wrote a line after each call was the short way, but a failover between the change and the line loses the line. So the act is a field of the command that makes the change.
 A request that changes nothing, as a repeat does, leaves none. Sites can write acts too, so theirs have a ring of their own.
-Changes that need no leader (`declare-lost`, `restore`) and an admin's work on users' tasks and datasets are not in it. While a matchmaker of 0.8 remains, acts go only to the leader's own log.
+Changes that need no leader (`quorum lost`, `restore`) and an admin's work on users' tasks and datasets are not in it. While a matchmaker of 0.8 remains, acts go only to the leader's own log.
