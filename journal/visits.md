@@ -41,6 +41,8 @@ Listing the keys would make a command of 4 MB. Instead the command carries the n
 or address, a site, a user or a group. In the log's state these stay for good, each small and made by one request of a person's: a removed task's key and tombstones, a removed dataset's or software's header, a token that an admin
 issued or revoked, and the pages of a `dataset add` that was never finished. One row stays for each archive of usage, six a year at that size. None of those was changed.
 
+Since release 0.9 usage also goes [by the hour, and by several dimensions](hours.md#usage-by-the-hour).
+
 ## The exact rules in release 0.7
 
 `tess usage --by site|user|group [--from T] [--to T]` gives core-hours by UTC day. It is kept for good, and every user may see it.

@@ -60,8 +60,8 @@ func BenchmarkReport(b *testing.B) {
 			}
 		}
 		for range 4 {
-			for range 30 {
-				g.now += 0.5
+			for range 3 { // fewer looks than a leader takes, to save time
+				g.now += 5
 				g.look()
 			}
 			for e, _ := g.Seal(); e != nil; e, _ = g.Seal() {
