@@ -178,7 +178,8 @@ type Shape struct {
 	Tail      float64 // how long before the night's end the queue for a scarce kind of core should end
 }
 
-// Improve makes one pass. Times count from lead before now.
+// Improve makes one pass. Times count from lead before now. Slots are priced against the horizon, and not against
+// each other: while the links end the night, a region whose slots would end before them is not worth bytes to relieve.
 func (p *Plan) Improve(s Shape, lead float64) {
 	work, unavoidable := p.divide()
 	var cores, rate float64
@@ -194,14 +195,14 @@ func (p *Plan) Improve(s Shape, lead float64) {
 	p.UsualToll = s.Toll * s.Stiffness * max(cores, 1) / max(rate, 1)
 	var ends [Markets]float64 // rare machines that must work on after the others are compared with each other
 	for k := range ends {
-		if ends[k] = mean; k >= FirstRare {
-			ends[k] = max(mean, p.Queue(k))
+		if ends[k] = p.Horizon; k >= FirstRare {
+			ends[k] = max(p.Horizon, p.Queue(k))
 		}
 	}
 	for i := range p.Regions {
 		r := &p.Regions[i]
 		r.Finish = (r.Markets[AnyCore].Work + r.Running) / max(r.Markets[AnyCore].Cores, 1)
-		r.demand += r.demandStep.toward(s.demand(r.Finish+lead, mean+lead)-r.demand, 0.05, s.Stiffness/4)
+		r.demand += r.demandStep.toward(s.demand(r.Finish+lead, p.Horizon+lead)-r.demand, 0.05, s.Stiffness/4)
 		for k := range r.Markets {
 			m := &r.Markets[k]
 			if k != AnyCore && m.Work+m.premium > 0 {

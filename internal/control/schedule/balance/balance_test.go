@@ -31,6 +31,18 @@ func TestTheDensestWorkGoesToAnEmptyRegionAsFarAsItsLinkAllows(t *testing.T) {
 	}
 }
 
+func TestSlotsThatWouldEndBeforeTheLinksAreNotRelieved(t *testing.T) {
+	p := &Plan{Regions: []Region{{Markets: cores(10), Rate: 1000}, {Markets: cores(10), Rate: 1000}}}
+	warm := p.Move(nil, Kind{}, []Cost{Free, CostOf(100)}, 1000)
+	p.Move(nil, Kind{}, []Cost{CostOf(1e5), CostOf(1e5)}, 10)
+	for range 300 {
+		p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
+	}
+	if gain, toll := float64(p.Gains(warm)[1]), p.Toll(warm, 1); p.Horizon < 400 || gain > toll/4 {
+		t.Errorf("in a night of %.0f s, relieving slots that need 100 gains %.1f, at a toll of %.1f", p.Horizon, gain, toll)
+	}
+}
+
 func TestThePlanFollowsALossOfSlotsWithinAFewPasses(t *testing.T) {
 	p := &Plan{Regions: []Region{{Markets: cores(100), Rate: 1}, {Markets: cores(100), Rate: 1}, {Markets: cores(100), Rate: 1}}}
 	p.Move(nil, Kind{}, []Cost{Free, Free, Impossible}, 15_000)

@@ -33,9 +33,9 @@ type Market struct {
 }
 
 // charge moves a scarce market's premium by one pass. Its queue must end a tail before the night does, since its last jobs have nowhere else to go.
-func (m *Market) charge(s Shape, mean, lead float64) {
+func (m *Market) charge(s Shape, end, lead float64) {
 	finish := m.Work/max(m.Cores, 1) + min(s.Tail, m.Work)
-	m.premium += m.step.toward(max(-s.demand(finish+lead, mean+lead), 0)-m.premium, 0.05, s.Stiffness/4)
+	m.premium += m.step.toward(max(-s.demand(finish+lead, end+lead), 0)-m.premium, 0.05, s.Stiffness/4)
 }
 
 // Queue is how long a market's waiting work would take, over all regions.
@@ -74,7 +74,7 @@ func (r *Region) take(g *Group, work float64) {
 	}
 }
 
-// demand is that of cores which would finish at a time, when the average is mean.
-func (s Shape) demand(finish, mean float64) float64 {
-	return s.Stiffness * (1 - math.Pow(min(finish/mean, 4), s.Convexity)) / s.Convexity
+// demand is that of cores which would finish at a time, when the night does at end.
+func (s Shape) demand(finish, end float64) float64 {
+	return s.Stiffness * (1 - math.Pow(min(finish/end, 4), s.Convexity)) / s.Convexity
 }
