@@ -209,21 +209,17 @@ func TestACappedOriginSendsWhatARegionFailsTo(t *testing.T) {
 	}
 }
 
-func TestALinkThatIsTheLimitHasSeveralFilesOnOrder(t *testing.T) {
-	for estimate, want := range map[float64]int{1e5: 1, 100: 4} {
+func TestALinkThatDrawsOnMirrorsHasSeveralFilesOnOrder(t *testing.T) {
+	for origin, want := range map[string]int{"x": 1, "x y": 4} {
 		g := newRig(t, Config{Links: map[string]float64{"a": gib / 1.1}})
+		g.origin = func(uint64) string { return origin }
 		g.hold("a")
 		g.join(Machine{Resources: Resources{Cores: 1000}, Region: "a"})
-		var jobs []Job
-		for file := range uint64(900) {
-			jobs = append(jobs, reading(1+file))
-			jobs[file].Estimate = estimate
-		}
-		g.RecallRuns(g.submit(Task{User: "u"}, jobs...), 1, estimate)
+		g.RecallRuns(g.submit(Task{User: "u"}, cold(1, 900, 100)...), 1, 100)
 		g.match()
 		r := g.state.Region("a")
 		if beyond := len(r.Transfers) - int(r.Top()*g.stager.Lookahead(r)/gib); beyond != want {
-			t.Errorf("with jobs of %g s, it has %d on order, and %d beyond its lookahead; want %d", estimate, len(r.Transfers), beyond, want)
+			t.Errorf("from %q it has %d on order, and %d beyond its lookahead; want %d", origin, len(r.Transfers), beyond, want)
 		}
 	}
 }

@@ -64,14 +64,15 @@ func (p *Stager) fillLinks() {
 	}
 }
 
-// While links are the limit, one has so many files on order, if they take no more than so many lookaheads.
-// Each comes from one mirror or lender, and the link would stand idle whenever that one is busy.
+// A link that draws on mirrors has so many files on order, if they take no more than so many lookaheads.
+// Each file comes from one mirror, and the link would stand idle whenever that one is busy.
 const abreast = 4
 
 // full reports whether r's link has enough on order. A slow source fills only the part of it that it can send.
 func (p *Stager) full(r *state.Region) bool {
 	ahead := r.Top() * p.lookahead(r)
-	if p.Plan.LinkBound == 1 && len(r.Transfers) < abreast && float64(r.Ordered) < abreast*ahead {
+	mirrored := func(t *state.Transfer) bool { return t.From.Mirrored }
+	if len(r.Transfers) < abreast && float64(r.Ordered) < abreast*ahead && slices.ContainsFunc(r.Transfers, mirrored) {
 		return false
 	}
 	if len(r.Transfers) >= maxTransfers || float64(r.Ordered) < ahead {

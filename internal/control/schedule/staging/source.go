@@ -8,7 +8,7 @@ import (
 )
 
 func (p *Stager) newSource(name string, r *state.Region) *state.Source {
-	o := &state.Source{Name: name, Region: r, Index: len(p.sources)}
+	o := &state.Source{Name: name, Region: r, Mirrored: r == nil && strings.Contains(name, " "), Index: len(p.sources)}
 	p.sources = append(p.sources, o)
 	return o
 }

@@ -42,6 +42,7 @@ type link struct {
 type Source struct {
 	Name     string
 	Region   *Region // nil for an origin
+	Mirrored bool    // it is several origins, of which each sends some files
 	MissLoad float64 // bytes a second that streaming jobs will ask of it
 	Index    int     // of its path in each link
 }
