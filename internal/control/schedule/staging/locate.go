@@ -80,7 +80,7 @@ func (p *Stager) rehome(j *state.Job) {
 	for i, r := range p.Regions {
 		sp, cost := &j.Spots[i], balance.Impossible
 		switch {
-		case !p.Fits(j, r):
+		case !p.Fits(j, r) && !p.awaitsWayOut(j, r):
 		case sp.Lack == 0 || j.Streamed == r || j.Scattered && int(sp.Absent) < len(j.Inputs):
 			cost = balance.Free
 			load := r.Work
@@ -101,6 +101,13 @@ func (p *Stager) rehome(j *state.Job) {
 	}
 	j.SetHome(home)
 	j.Group = p.Plan.Move(j.Group, j.Kind(), p.costs, j.Work())
+}
+
+// awaitsWayOut reports whether j, which r keeps out for its output's sake, still counts as placed there. Its inputs are
+// usually the larger, so the dearer the links' time is, the more of its own it spends before they are copied.
+func (p *Stager) awaitsWayOut(j *state.Job, r *state.Region) bool {
+	sp := &j.Spots[r.Index]
+	return sp.Choked && sp.Lack == 0 && p.Pressure(j) < p.Weights.Critical*p.Plan.LinkBound && p.HasPilotFor(j, r)
 }
 
 // scatters reports whether j can be cut between its inputs.

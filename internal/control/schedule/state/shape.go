@@ -230,10 +230,11 @@ func (s *Grid) reach(c *Class) *reach {
 
 // Fits reports whether r has, or a factory could start, a pilot for j.
 func (s *Grid) Fits(j *Job, r *Region) bool {
-	return !j.Spots[r.Index].Choked && s.hasPilotFor(j, r)
+	return !j.Spots[r.Index].Choked && s.HasPilotFor(j, r)
 }
 
-func (s *Grid) hasPilotFor(j *Job, r *Region) bool {
+// HasPilotFor is Fits, whatever r's way out.
+func (s *Grid) HasPilotFor(j *Job, r *Region) bool {
 	return s.Feedable(j, r) && s.reach(j.Class).fits(j, r, s.Now) && (!j.Confined() || s.FitsSteady(j, r))
 }
 

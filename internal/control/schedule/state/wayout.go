@@ -91,8 +91,8 @@ func (s *Grid) drainTime(j *Job, r, home *Region, bytes float64) float64 {
 	return max(out.wait()-min(float64(j.Whole), s.grace()), 0) + 2*bytes/out.rate // sizes vary, and a reclaim has it sent again
 }
 
-// JudgeWaysOut keeps j, which waits, out of the regions that its output would leave late, if another could fetch its
-// inputs and send its output in two thirds of the time. It reports whether those regions have changed.
+// JudgeWaysOut keeps j, which waits, out of the regions that its output would leave late, if it would do half as well again elsewhere.
+// It reports whether those regions have changed.
 func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 	bytes := s.outputOf(j.Task)
 	if !j.Merge() {
@@ -101,7 +101,7 @@ func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 	if !j.choked && !s.matters(j, s.feared(j, bytes), s.thinnest[balance.Written]) || !s.Planned() {
 		return false
 	}
-	home, soonest := j.Task.homes.byJob[j.ID.Job], Never
+	home := j.Task.homes.byJob[j.ID.Job]
 	if j.Merge() {
 		home = j.Resume
 	}
@@ -112,22 +112,37 @@ func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 	if !j.choked && slices.Max(s.drains) <= s.grace()/2 {
 		return false
 	}
-	for i, r := range s.Regions {
-		if sp := &j.Spots[i]; s.drains[i]+float64(sp.Lack)/r.Rate() < soonest && r.Cores > 0 && (sp.Lack == 0 || !sp.Barred) && s.hasPilotFor(j, r) {
-			soonest = min(soonest, s.drains[i]+float64(sp.Lack)/r.Rate())
-		}
-	}
+	sent, committed := s.elsewhere(j)
 	j.choked = false
 	for i, drain := range s.drains {
-		r, late := s.Regions[i], (s.Remaining()-float64(j.Length))/2
+		r, late, soonest := s.Regions[i], (s.Remaining()-float64(j.Length))/2, sent
 		if !r.Keeps { // it would be lost with its machine
-			late = min(late, s.Length)
+			late, soonest = min(late, s.Length), committed
 		}
 		// The other region may never get its inputs, so one that has waited long takes a way out that stands idle.
 		choked := drain > max(late, s.grace()/2, 1.5*soonest, 2*slowUpload) && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(r).wait() > drain/2)
 		changed, j.Spots[i].Choked, j.choked = changed || j.Spots[i].Choked != choked, choked, j.choked || choked
 	}
 	return changed
+}
+
+// elsewhere is how soon the best region could fetch j's inputs and send its output, and how soon one could commit that.
+// All the jobs that move look for the same short queue, so none can count on much less than the average.
+func (s *Grid) elsewhere(j *Job) (sent, committed float64) {
+	const luck = 0.8
+	var queued, rate float64
+	sent, committed = Never, Never
+	for i, r := range s.Regions {
+		if sp := &j.Spots[i]; r.Cores > 0 && (sp.Lack == 0 || !sp.Barred) && s.HasPilotFor(j, r) {
+			fetching := float64(sp.Lack) / r.Rate()
+			sent, queued, rate = min(sent, fetching+s.drains[i]), queued+s.drains[i]*r.Top(), rate+r.Top()
+			if r.Keeps {
+				committed = min(committed, fetching)
+			}
+		}
+	}
+	sent = max(sent, luck*queued/(rate+1))
+	return sent, min(sent, committed)
 }
 
 // grace is a typical job's time, or less as the queue nears its end.
