@@ -63,42 +63,48 @@ func (a *Archive) after() time.Duration {
 
 // Lead archives what is due, from time to time, until ctx ends.
 func (a *Archive) Lead(ctx context.Context) {
-	for from := uint64(0); ; {
+	for from := uint64(0); ctx.Err() == nil; {
 		began := time.Now()
-		var err error
-		from, err = a.round(ctx, from)
-		if err != nil && ctx.Err() == nil {
+		due, below, err := a.find(from)
+		// A search reads the tasks since the oldest that is open, so the rest bounds its share of the leader's time.
+		least := 20 * min(time.Since(began), time.Minute)
+		if err == nil {
+			err = a.moveAll(ctx, due, below)
+		}
+		if err == nil && len(due) == tasksPerRound {
+			from = due[len(due)-1] + 1
+			continue
+		} else if err != nil && ctx.Err() == nil {
 			a.node.Log.Warn("could not archive the records of old jobs; will try again", "error", err)
 		}
-		// A round reads the tasks since the oldest that is open, so the rest bounds its share of the leader's time.
-		rest := max(min(a.node.Directory().Lease(), a.after()), 20*min(time.Since(began), time.Minute))
-		if from > 0 {
-			rest = 0
-		}
-		select {
-		case <-time.After(rest):
-		case <-ctx.Done():
-			return
+		from = 0
+		for ended := time.Now(); time.Since(ended) < max(min(a.node.Directory().Lease(), a.after()), least); { // the settings may change meanwhile
+			select {
+			case <-time.After(time.Second):
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
 }
 
-// round archives some of the tasks that are due, from one on. It returns the task to go on from, or 0 if it is time to rest.
-func (a *Archive) round(ctx context.Context, from uint64) (next uint64, _ error) {
-	var due []uint64
-	var below uint64
-	err := a.log.View(func(r pebble.Reader) (err error) {
+// find returns some of the tasks that are due, from one on, and the result of queue.Unarchived.
+func (a *Archive) find(from uint64) (due []uint64, below uint64, err error) {
+	err = a.log.View(func(r pebble.Reader) (err error) {
 		below, err = queue.Unarchived(r, from, a.log.Now().Add(-a.after()).UnixMilli(), func(task uint64) bool {
 			due = append(due, task)
 			return len(due) < tasksPerRound
 		})
 		return err
 	})
-	if err == nil && below > 0 {
-		err = a.propose(ctx, &queue.ArchiveJobs{ArchivedBelow: below})
-	}
-	if err != nil {
-		return 0, err
+	return due, below, err
+}
+
+func (a *Archive) moveAll(ctx context.Context, due []uint64, below uint64) error {
+	if below > 0 {
+		if err := a.propose(ctx, &queue.ArchiveJobs{ArchivedBelow: below}); err != nil {
+			return err
+		}
 	}
 	moves, ctx := errgroup.WithContext(ctx)
 	moves.SetLimit(tasksAtOnce)
@@ -110,10 +116,7 @@ func (a *Archive) round(ctx context.Context, from uint64) (next uint64, _ error)
 			return nil
 		}))
 	}
-	if err := moves.Wait(); err != nil || len(due) < tasksPerRound {
-		return 0, err
-	}
-	return due[len(due)-1] + 1, nil
+	return moves.Wait()
 }
 
 // move archives the rest of a task.
