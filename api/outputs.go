@@ -14,6 +14,9 @@ const (
 	LongestVariable    = 120 << 10          // Linux takes 128 KiB
 )
 
+// RecordName is the output in which a skim of the Python package keeps its counts and checks. Like a log, it is no data.
+const RecordName = "tess-record.pickle"
+
 // KeepsSteps reports whether a job of so many steps keeps each one's outputs in a folder step-K.
 func KeepsSteps(p *Program, steps int) bool {
 	return p.GetKeepSteps() || steps > 1 && (len(p.GetMerge()) == 0 || len(p.GetOutputs()) == 0)

@@ -159,6 +159,9 @@ func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern stri
 		if stream := api.LogStream(name); stream != "" { // a log is data only for who spells it out
 			return pattern != "" && (all.wildcardsPickLogs || !strings.ContainsAny(pattern, "*?[")) && glob.Picks(pattern, stream)
 		}
+		if name == api.RecordName {
+			return pattern == name
+		}
 		return pattern == "" || glob.Steps{InJob: o.inSteps, InTask: someInSteps}.Picks(pattern, name)
 	})
 	if err == nil && !slices.ContainsFunc(all.outputs, func(o *output) bool { return len(o.files) > 0 }) {

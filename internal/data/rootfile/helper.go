@@ -1,5 +1,5 @@
 // Package rootfile reads what tess must know of ROOT files: how many entries a tree has, whether a friend has its
-// events, where each column lies, and how to hide the file's other objects from a range.
+// events, where each column lies, and how to hide the file's other objects from a range. It counts Parquet files too, and finds their columns.
 package rootfile
 
 import (

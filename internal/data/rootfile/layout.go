@@ -197,6 +197,9 @@ func (l *layout) resolve(name string) (key *riofs.Key, rest string) {
 
 func locate(r io.ReaderAt, size int64, selections []selection) (located []Ranges, err error) {
 	defer recoverAs(&err)
+	if isParquet(r, size) {
+		return locateParquet(r, size, selections)
+	}
 	l, err := openLayout(r, size)
 	if err != nil {
 		return nil, err

@@ -29,6 +29,9 @@ func (rd *Reader) Learn(ctx context.Context, f File, read Ranges, finished bool)
 // learn opens nothing that the program did not, so all that it reads has been fetched.
 func learn(r io.ReaderAt, size int64, read Ranges, finished bool) (s selection, err error) {
 	defer recoverAs(&err)
+	if isParquet(r, size) {
+		return learnParquet(r, size, read)
+	}
 	l, err := openLayout(r, size)
 	if err != nil {
 		return s, err

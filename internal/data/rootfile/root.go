@@ -24,10 +24,14 @@ const folderClass = "TDirectoryFile"
 // MaxEntries keeps a count times a number of steps within an int64.
 const MaxEntries = 1 << 48
 
-// count reads how many entries the named TTree or RNTuple has. A malformed file can make groot panic or
+// count reads how many entries the named TTree or RNTuple has, or a Parquet file. A malformed file can make groot panic or
 // ask for any amount of memory, so only a Reader's helper process calls it.
 func count(r io.ReaderAt, size int64, tree string) (n int64, err error) {
 	defer recoverAs(&err)
+	if isParquet(r, size) {
+		_, n, err = openParquet(r, size)
+		return n, err
+	}
 	file, err := open(r, size)
 	if err != nil {
 		return 0, err

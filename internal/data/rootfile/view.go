@@ -111,6 +111,9 @@ type viewer struct {
 
 func view(r io.ReaderAt, size int64, tree string, patterns []string) (_ *View, err error) {
 	defer recoverAs(&err)
+	if isParquet(r, size) {
+		return nil, nil
+	}
 	w := &viewer{read: section(r, size), size: size, tree: plainPath(tree), patterns: patterns, hidden: map[string][]*rawKey{}}
 	header := w.read(0, headerSize)
 	w.walk(topFolder(header), "", false)

@@ -12,7 +12,7 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
-from tess import checking, chunk, joins, ledger, parcel
+from tess import checking, chunk, joins, ledger, parcel, skims
 from tess.command import Error, Refusal, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.partial import ADDS, Gleanings
@@ -27,6 +27,8 @@ JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 # The options of submit that a map sets itself, or that mean nothing for one.
 _NOT_TAKEN = {"output", "entries", "stream", "stay_up", "merge", "count", "slices", "checkpoint", "save_signal", "file"}
 _NOT_TAKEN |= {"final_exit", "starter"}
+SKIM_SIZE = {"size_per_job": "8GB"}  # since one core writes a job's file
+SKIM_DISK = "4GiB"
 MOST_FORKS = 256
 MOST_JOINED = 64  # jobs whose results a session fetches and joins itself
 MOST_COLUMN_BYTES = 64 << 10
@@ -38,6 +40,7 @@ _gleanings: dict[int, Gleanings] = {}
 _needs: dict[int, Needs] = {}  # of its merge
 _merges: dict[int, int] = {}
 _few: set[int] = set()  # those whose jobs' results this session joins
+_records: dict[int, str] = {}  # the output that has a job's result
 
 
 class Partial(NamedTuple, Generic[T]):
@@ -65,8 +68,15 @@ class MapTask(Task, Generic[T]):
         return self.reduce_id or _merges.get(self.id, self.id)
 
     @property
+    def _record(self) -> str:
+        if self.id not in _records:
+            outputs = json.loads(run("show", "--json", str(self.id)))["spec"]["program"].get("outputs", [])
+            _records[self.id] = skims.RECORD if skims.RECORD in outputs else RESULT
+        return _records[self.id]
+
+    @property
     def final_id(self) -> int:
-        if not self.reduce_id and self.id not in _merges:
+        if not self.reduce_id and self.id not in _merges and self._record == RESULT:  # a skim's files stay apart
             jobs = [job for job in self.jobs() if not job.get("intermediate")]
             if jobs and len(set(_names(jobs))) == len(jobs):
                 _merges[self.id] = self.id
@@ -94,6 +104,10 @@ class MapTask(Task, Generic[T]):
                     return TaskFailed(f"task {self.id} is refused", failed.job, failed.file, failed.traceback)
         return failed
 
+    def _shown(self, value: Any) -> Any:
+        is_skim = self._record == skims.RECORD and value is not None
+        return {key: item for key, item in value.items() if key != skims.SUMS} if is_skim else value
+
     def cancel(self) -> None:
         super().cancel()
         if self.id in _callers:
@@ -111,12 +125,12 @@ class MapTask(Task, Generic[T]):
 
     def partials(self, *, reduce: Callable[[T, T], T] | None = None) -> dict[str, Partial[T]]:
         """Return the same for each dataset or variation. Raise TaskFailed if the task has failed."""
-        gleanings = _gleanings.setdefault(self.id, Gleanings(self.id, RESULT))
+        gleanings = _gleanings.setdefault(self.id, Gleanings(self.id, self._record))
         state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
         if state == "failed":
             self.wait()
         named = zip(_names([group for group, _ in groups]), groups, strict=True)
-        found = {name: Partial[T](value, float(group["share"])) for name, (group, value) in named}
+        found = {name: Partial[T](self._shown(value), float(group["share"])) for name, (group, value) in named}
         if state == "done" and Task(self.last_id).status()["state"] == "done":
             results = self.results(progress=False)
             return {name: Partial(results.get(name), share) for name, (_, share) in found.items()}
@@ -157,18 +171,18 @@ class MapTask(Task, Generic[T]):
         joined: dict[str, joins.Part] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:
-            manifest = Task(self.last_id).get(folder, allow_equal_inputs=allow_equal_inputs)
+            manifest = Task(self.last_id).get(folder, glob=self._record, allow_equal_inputs=allow_equal_inputs)
             for job, name in zip(manifest["jobs"], _names(manifest["jobs"]), strict=True):
-                if not (path := Path(folder, str(job["job"]), RESULT)).exists():
+                if not (path := Path(folder, str(job["job"]), self._record)).exists():
                     continue
                 for part in parts(path, classes, evidence):
-                    if name in joined and self.id not in _few:
+                    if name in joined and self.id not in _few and self._record == RESULT:
                         raise Error(f"each job of task {self.last_id} has only its share: use MapTask({self.id})")
                     try:
                         joined[name] = joins.join(joined[name], part) if name in joined else part
                     except Refusal as error:
                         raise TaskFailed(f"task {self.id} is refused, since {error}") from None
-        results = {name: part.value for name, part in joined.items()}
+        results = {name: self._shown(part.value) for name, part in joined.items()}
         if absent := ", ".join(sorted(evidence.optional - evidence.columns)):
             warnings.warn(f"no file of task {self.id} has the optional {absent}", stacklevel=3)
         if not check:
@@ -224,6 +238,7 @@ def map(
     reduce: Callable[[Any, Any], Any] | None = None,
     software: str | None = None,
     *,
+    write: str | None = None,
     optional: str | Sequence[str] = (),
     setup: Callable[[], object] | None = None,
     check: bool | float = True,
@@ -237,8 +252,8 @@ def map(
     Args:
         fn: Gets an awkward array with a field for each column. It is sent with what it refers to, which
             includes your own modules, but not installed ones. A further parameter named `chunk` gets a tess.Chunk.
-        dataset: One of ROOT files, or several. Or else give `input_task`.
-        tree: The TTree or RNTuple in each file.
+        dataset: One of ROOT or Parquet files, or several. Or else give `input_task`.
+        tree: The TTree or RNTuple in each ROOT file.
         columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, those that the function's
             source names, or all if it may use others.
             A function that reads `chunk.url` itself may ask for none, with [].
@@ -246,6 +261,8 @@ def map(
             histograms, Counters, sets and dictionaries join themselves, and anything else must be wrapped in
             tess.Sum, Max, Min, Same or Concat.
         software: An environment from `tess software add`, with uproot and this version of Python.
+        write: Keep the events that `fn` returns, in one file of this name for each job: "skim.parquet" or "skim.root".
+            It may return a pair, of the events and a dictionary. The result is that, with "read" and "written".
         optional: Further columns, which are read from the files that have them, as only simulation has genWeight.
         setup: Runs here, now, and once in each job's process. It makes packages' settings, and what cannot be sent.
         check: Have `result()` repeat a few ranges in a fork of this process, for about two seconds at most, and refuse
@@ -259,7 +276,11 @@ def map(
             A friend named f is `events.f`, and its columns are asked for as "f.x".
     """
     if refused := ", ".join(sorted(options.keys() & _NOT_TAKEN)):
-        raise UsageError(f"tess.map does not take {refused}: only what the function returns comes home, so use submit")
+        raise UsageError(f"tess.map does not take {refused}: it keeps only what is returned, so use write= or submit")
+    if write is not None:
+        skims.check_name(write)
+        if reduce:
+            raise UsageError("write takes no reduce: return the events and a dictionary of tess.Sum and the like")
     is_checked = bool(checking.seconds_of(check))
     if not callable(fn) or not all(given is None or callable(given) for given in (reduce, setup)):
         raise UsageError("fn, reduce and setup must be functions")
@@ -284,7 +305,8 @@ def map(
             from tess.columns import used_by
 
             reading = reading._replace(used=used_by(fn))
-    work = parcel.Work(fn, setup, is_checked, reading, reduce, chunk.is_wanted(fn))
+    work = parcel.Work(fn, setup, is_checked, reading, reduce, chunk.is_wanted(fn), writes=write or "")
+    record = skims.RECORD if write else RESULT
     if not work.takes_chunk and (options.get("each") or options.get("with_")):
         raise UsageError("with each= or with_=, the function needs a parameter named chunk, as in fn(events, chunk)")
     about = ["{tess.step}"] * bool(work.takes_chunk or friends)
@@ -293,14 +315,18 @@ def map(
     join = [python, parcel.NAME, "reduce" if reduce else ADDS, "{output}", "{parts}"]
     given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}", "preview": True}
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
-        given |= JOB_SIZE
+        given |= JOB_SIZE | (SKIM_SIZE if write else {})
+    given |= {"disk": SKIM_DISK} if write else {}
     given["no_job_number"] = bool(options.get("reuse"))  # as at home, where a function has none
     given |= {**options, "dataset": dataset, "software": software}
-    delivery = {name: given.pop(name, None) for name in ("deliver", "drop_copies")}  # is of the joined result
+    delivery = {
+        name: None if write else given.pop(name, None) for name in ("deliver", "drop_copies")
+    }  # is of the joined result
     if any(value not in (None, False) for value in delivery.values()):  # so that a refusal comes before any job runs
         run("submit", "--dry-run", *flags(delivery), "--", "true")
     given |= parcel.traced(options)
-    given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
+    given |= {"entries": tree, "stream": True, "stay_up": True, "output": [*filter(None, [write]), record]}
+    given["merge"] = join
     given["columns"] = _hint(names and [_within(name, friends) for name in (*names, *some)])
     if reading.used is not None:
         given["columns"] = None  # the grid learns those that its files have
@@ -308,6 +334,7 @@ def map(
     sent, members = parcel.pickled(work, send, repeatable)
     wanted, barred = parcel.early(sent, repeatable)
     members |= parcel.imports([*wanted, *parcel.FOR_MAPS, *parcel.paths(imports)], barred)
+    members |= {skims.MEMBER: tree.partition(";")[0].strip("/").encode()} if write else {}
     given["starter"] = None if sent.plan.environment else parcel.starter(python)
     if setup:  # only now, since a job runs it on what was sent
         setup()
@@ -316,11 +343,12 @@ def map(
         Path(folder, parcel.NAME).write_bytes(parcel.application(members))
         given["send"] = [Path(folder, parcel.NAME), *send]
         task = submit(
-            [python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}", *about], **cast(Options, given)
+            [python, parcel.NAME, "map", record, "{input}", "{first}", "{last}", *about], **cast(Options, given)
         )
     if is_checked:
         caller.leave_fork(work, members, check)
-    _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, RESULT, reduce)
+    _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, record, reduce)
+    _records[task.id] = record
     for old in [known for known in _callers.copy().values() if known.fork][:-MOST_FORKS]:
         old.release()
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery

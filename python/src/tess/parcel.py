@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from tess import chunk, fresh, joins, modules, rootsums, sending
+from tess import chunk, fresh, joins, modules, rootsums, sending, skims
 from tess.command import Refusal, UsageError
 
 NAME, FUNCTIONS, RESULT = "tess-map.pyz", "functions", "result.pickle"
@@ -98,13 +98,20 @@ class Work(NamedTuple):
     reduce: Callable[[Any, Any], Any] | None = None
     takes_chunk: bool = False
     given: tuple[object, ...] = ()  # the random generators among a call's arguments that no other call has had
+    writes: str = ""  # the name of a map's skim
 
     def call(self, given: Given) -> Any:
         """Jobs and the session both call the function through this, or through `part`."""
         return joins.plain(self.fn(*given.files))
 
-    def part(self, given: Given, own: Container[str]) -> joins.Part:
+    def part(self, given: Given, own: Container[str], keep: Callable[[Any], object] = id) -> joins.Part:
+        """`keep` gets the events of a skim."""
+        read = len(given.events) if self.writes else 0
         answer = rootsums.settled(self.fn(given.events, **{"chunk": given.about} if self.takes_chunk else {}))
+        if self.writes:
+            events, rest = skims.split(answer, read, self.writes)
+            keep(events)
+            return joins.split(rest | {skims.SUMS: joins.Sum(skims.sums(events) if self.check else {})}, own)
         if self.reduce and joins.plain(answer) is not answer:
             raise Refusal("the function declares how its values are joined, and so must be mapped with no reduce=")
         return joins.Part(answer, "") if self.reduce else joins.split(answer, own)

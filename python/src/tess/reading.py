@@ -11,6 +11,7 @@ from tess import parcel
 from tess.shelf import Shelf
 
 _FIRST_CHUNK = "1 MB"
+_BY_FIELD = "ROOT::RNTuple", "Parquet"  # as opposed to a TTree, which has branches
 
 
 def _sample(events: Any) -> list[bytes]:
@@ -104,7 +105,13 @@ class Reader:
     @property
     def _tree(self) -> Any:
         if self._opened is None:
-            self._opened = self._open({self._url: self._reading.tree})
+            from tess import parquet
+
+            if (source := self._source(self._url)).chunk(0, 4).raw_data.tobytes() == parquet.MAGIC:
+                self._opened = parquet.Table(source)
+            else:
+                with source:
+                    self._opened = self._open({self._url: self._reading.tree})
         return self._opened
 
     def chunks(self, url: str, first: int, last: int) -> Iterator[Any]:
@@ -134,7 +141,7 @@ class Reader:
         while first < last and (kept := self._kept(first, min(first + size, last))) is not None:
             first += size
             yield kept
-        if first < last and self._tree.classname != "ROOT::RNTuple" and chosen.get("filter_name") != []:
+        if first < last and self._tree.classname not in _BY_FIELD and chosen.get("filter_name") != []:
             for events in self._tree.iterate(entry_start=first, entry_stop=last, step_size=size, **chosen):
                 first += len(self._keep(first, events))
                 yield events
@@ -179,7 +186,9 @@ class Reader:
         present = [c for c in reading.optional if c in tree or tree.keys(filter_name=c)]
         if reading.columns is not None:
             chosen = {"filter_name": [self._filter(column) for column in (*reading.columns, *present)]}
-        elif reading.used is not None and tree.classname != "ROOT::RNTuple":
+        elif reading.used is not None and tree.classname == "Parquet":
+            chosen = {"filter_name": [name for name in reading.used if name in tree]}
+        elif reading.used is not None and tree.classname not in _BY_FIELD:
             branches = [branch for branch in tree.itervalues() if branch.name in reading.used]
             if all(
                 branch.top_level and not branch.branches for branch in branches
@@ -196,7 +205,7 @@ class Reader:
     def _filter(self, column: str) -> str:
         """Return what selects a column, or fail if that would give the function no field."""
         tree = self._tree
-        if tree.classname == "ROOT::RNTuple":
+        if tree.classname in _BY_FIELD:
             if column in tree or tree.keys(filter_name=column):
                 return column
         else:

@@ -88,9 +88,11 @@ class Task:
                 raise self._explain(str(error)) from None
             raise
 
-    def get(self, folder: Word, *, partial: bool = False, allow_equal_inputs: bool = False) -> dict[str, Any]:
+    def get(
+        self, folder: Word, *, glob: str | None = None, partial: bool = False, allow_equal_inputs: bool = False
+    ) -> dict[str, Any]:
         """Fetch and verify the outputs into `folder`/JOB/, and return the manifest that lists them."""
-        given = flags({"partial": partial, "allow_equal_inputs": allow_equal_inputs})
+        given = flags({"glob": glob, "partial": partial, "allow_equal_inputs": allow_equal_inputs})
         run("get", *given, "--", str(self._ready_id()), os.fspath(folder), warn=SUCCESS)
         manifest: dict[str, Any] = json.loads(Path(folder, "manifest.json").read_bytes())
         return manifest

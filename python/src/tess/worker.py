@@ -13,8 +13,8 @@ import re
 import resource
 import sys
 import traceback
-from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from importlib.machinery import ModuleSpec
 from pathlib import Path
@@ -22,7 +22,7 @@ from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-from tess import chunk, comparing, joins, parcel, reading, receiving, results, witness
+from tess import chunk, comparing, joins, parcel, reading, receiving, results, skims, witness
 from tess.command import Refusal
 from tess.guard import Budget, Guard
 from tess.protocol import steps
@@ -54,6 +54,8 @@ def main() -> None:
         got = _set_up(_load(is_in_place=True))
         run = repeat(got.value, got.classes, got.own, pickle.loads(paths[0].read_bytes()), witness.Watcher(got.own))
         paths[0].write_bytes(pickle.dumps(run))
+    elif paths[0].suffix != ".pickle":
+        skims.write(paths[0], paths[1:], parcel.read(skims.MEMBER).decode())
     elif len(paths) == 2:
         paths[0].write_bytes(paths[1].read_bytes())
     else:
@@ -166,6 +168,7 @@ class _Mapper:
         self._watcher = witness.Watcher(self._got.own) if self._work.check else None
         self._longest, self._rare_left, self._witnessed = 0, witness.MOST_RARE, set[str]()
         self._looks, self._guard = Budget(2), Guard(self._got)
+        self._keep: Callable[[Any], object] = id  # is given to one call for each range, and to none that repeats it
 
     def serve(self) -> None:
         theirs, sys.argv[:] = sys.argv[:], self._template
@@ -173,9 +176,12 @@ class _Mapper:
             sys.argv[:] = theirs
             self._step, self._trees = chunk.of_step(url, more)
             name, evidence = unquote(url.rpartition("/")[2]), Evidence()
-            self._got.ledger.brought[:] = [str(self._folder / output)]
+            self._got.ledger.brought[:] = [str(self._folder / one) for one in (output, self._work.writes) if one]
             try:
-                _write(self._folder / output, self._got, self._answers(url, int(first), int(last), evidence), evidence)
+                with (self._folder / self._work.writes).open("wb") if self._work.writes else nullcontext() as spool:
+                    self._keep = functools.partial(skims.spool, spool) if spool else id
+                    answers = self._answers(url, int(first), int(last), evidence)
+                    _write(self._folder / output, self._got, answers, evidence)
             except Exception:
                 print(f"In entries {first} to {last} of {name}:", file=sys.stderr)
                 raise
@@ -191,7 +197,7 @@ class _Mapper:
             if self._watcher:
                 part = self._watch(events, start, evidence)
             else:
-                part = self._guard.call(functools.partial(self._part, events, start))
+                part = self._guard.call(functools.partial(self._part, events, start, self._keep))
             if first < last or self._guard.has_seeded:  # the function may use the object again
                 part = part._replace(value=results.Reader(results.dumps(part.value), self._got.classes).load())
             if self._guard.has_seeded and len(events) > 1:
@@ -202,8 +208,8 @@ class _Mapper:
     def _chunk(self, first: int, count: int) -> chunk.Chunk:
         return copy.deepcopy(replace(self._step, first=first, last=first + count))  # the function may change it
 
-    def _part(self, events: Any, first: int) -> joins.Part:
-        return self._work.part(parcel.Given(events, self._chunk(first, len(events))), self._got.own)
+    def _part(self, events: Any, first: int, keep: Callable[[Any], object] = id) -> joins.Part:
+        return self._work.part(parcel.Given(events, self._chunk(first, len(events))), self._got.own, keep)
 
     def _watch(self, events: Any, first: int, evidence: Evidence) -> joins.Part:
         """Make a call, and send it home if its range is far longer than any before, or shows something new."""
@@ -211,7 +217,7 @@ class _Mapper:
         assert watcher
         read = self._reader.as_read(events, first)
         part: joins.Part
-        part, reached, probes = self._guard.call(lambda: watcher.call(lambda: self._part(events, first)))
+        part, reached, probes = self._guard.call(lambda: watcher.call(lambda: self._part(events, first, self._keep)))
         seconds, ways = _usage()[0] - began, frozenset[str]()
         with suppress(Exception):  # from any class's __reduce__, or from columns that awkward cannot pickle
             ways = self._looks.run(seconds, lambda: comparing.filled(part.value)) or ways

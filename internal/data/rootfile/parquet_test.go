@@ -1,0 +1,62 @@
+package rootfile
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+// testdata/make_parquet.py makes the file, and prints these places.
+var (
+	parquetX     = Ranges{{4, 199}, {688, 836}}
+	parquetJetPt = Ranges{{508, 688}, {1092, 1236}}
+)
+
+func TestParquet(t *testing.T) {
+	var rd Reader
+	data := read(t, "testdata/groups.parquet")
+	if n, err := countIn(t, &rd, data, "any"); n != 30 || err != nil {
+		t.Errorf("it has %d entries, %v", n, err)
+	}
+	if v, err := rd.View(t.Context(), fileOf(data), "any", nil); v != nil || err != nil {
+		t.Errorf("its view is %v, %v", v, err)
+	}
+	// The footer says where columns start, so a gap before it keeps them out of the tail that readers take.
+	footer := parquetJetPt[len(parquetJetPt)-1].End
+	data = slices.Concat(data[:footer], make([]byte, parquetTail), data[footer:])
+	for name, want := range map[string]Ranges{"x": parquetX, "Jet.pt": parquetJetPt} {
+		got, err := locateIn(t, &rd, data, "any", name, "absent")
+		if want = append(Ranges{{0, 4}, {int64(len(data) - parquetTail), int64(len(data))}}, want...).Merge(); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s is at %v, %v, want %v", name, got, err, want)
+		}
+		if learnt, err := rd.Learn(t.Context(), fileOf(data), got, true); err != nil || !slices.Equal(learnt.GetColumns(), []string{name}) {
+			t.Errorf("%s is learnt as %v, %v", name, learnt, err)
+		}
+	}
+	if _, err := countIn(t, &rd, data[:len(data)-1], "any"); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Errorf("a short file gives %v", err)
+	}
+}
+
+func TestADamagedParquetFooterIsTheFilesFault(t *testing.T) {
+	var rd Reader
+	whole, random := read(t, "testdata/groups.parquet"), rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		data := slices.Clone(whole)
+		data[random.IntN(len(data))] ^= byte(1 + random.IntN(255))
+		n, err := countIn(t, &rd, data, "any")
+		_, other := rd.Locate(t.Context(), fileOf(data), []*api.Selection{api.NewSelection("any", []string{"x"})})
+		for _, err := range []error{err, other} {
+			if _, bad := errors.AsType[BadFileError](err); err != nil && !bad {
+				t.Fatal(err)
+			}
+		}
+		if err == nil && n != 30 {
+			t.Fatalf("it has %d entries", n)
+		}
+	}
+}

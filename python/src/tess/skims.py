@@ -1,0 +1,358 @@
+"""The events that the function of tess.map(write=) returns, on their way to one Parquet or ROOT file for each job.
+
+A step appends each range's events to a spool, which is its output under the skim's name. The grid hands the job's merge
+each step's output once and in order, whatever was reclaimed, cut or raced, and the merge writes the real file. So only
+one place sees all of a job's types, and row groups and baskets have a good size however small the ranges were.
+
+Invariant: the file has the events of the spools, in order and with the same values, or the job fails.
+"""
+
+import importlib.util
+import pickle
+import re
+import sys
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import IO, Any, NamedTuple
+
+from tess import joins
+from tess.command import Refusal, UsageError
+
+RECORD = "tess-record.pickle"  # in place of a map's result. The leader offers it to no later task: see api.RecordName.
+MEMBER = "tree"  # of the application: the name of the tree to write
+COUNTS, SUMS = ("read", "written"), "the sums of its columns"
+_GROUP_BYTES = 32 << 20  # of a row group or a cluster, in memory
+_NAME = re.compile(r"\w[\w.+-]*\.(parquet|root)")
+
+
+def check_name(name: object) -> None:
+    if not isinstance(name, str) or not _NAME.fullmatch(name):
+        raise UsageError(f'write must be a plain name such as "skim.parquet" or "skim.root", and is {name!r}')
+
+
+def split(answer: Any, read: int, name: str) -> tuple[Any, dict[Any, Any]]:
+    """Return an answer's events as they will be kept, or None, and the rest as an ordinary map's function would."""
+    answer, more = answer if type(answer) is tuple and len(answer) == 2 else (answer, {})
+    if not isinstance(more, Mapping) or not more.keys().isdisjoint(COUNTS):
+        raise Refusal("with write=, a pair must be the events and a dictionary, with other keys than read and written")
+    events = None if answer is None else _plain(_table(answer), name)
+    counts = {"read": read, "written": 0 if events is None else len(events)}
+    return events, {**{key: joins.Sum(count) for key, count in counts.items()}, **more}
+
+
+def sums(events: Any) -> dict[str, float]:
+    """Return what stands for the events when a call is compared with another."""
+    import awkward as ak
+    import numpy as np
+
+    found = {}
+    for field in events.fields if events is not None else ():
+        buffers = ak.to_buffers(events[field])[2]
+        numbers = (np.abs(one, dtype=float) for one in buffers.values() if one.dtype.kind in "biuf")
+        found[field] = sum(float(one.sum(where=np.isfinite(one))) for one in numbers)
+    return found
+
+
+def _package(value: object) -> str:
+    return type(value).__module__.partition(".")[0]
+
+
+def _table(answer: Any) -> Any:
+    import awkward as ak
+
+    kind = type(answer).__name__
+    if _package(answer) == "pandas" and kind == "DataFrame":
+        if not answer.columns.is_unique:
+            raise Refusal("the table has two columns of one name")
+        answer = answer.reset_index() if any(answer.index.names) else answer
+        plain = (column.dtype.kind != "O" and _package(column.dtype) == "numpy" for _, column in answer.items())
+        answer = {
+            name: column.to_numpy() if is_plain else column.astype(object).where(column.notna(), None).tolist()
+            for (name, column), is_plain in zip(answer.items(), plain, strict=True)
+        }
+    try:
+        if _package(answer) == "pyarrow":
+            from tess.parquet import from_arrow
+
+            answer = from_arrow(sys.modules["pyarrow"].table(answer))
+        elif isinstance(answer, Mapping):
+            answer = ak.Array({name: _column(name, column) for name, column in answer.items()})
+        elif isinstance(answer, list) or _package(answer) == "numpy":
+            answer = ak.Array(answer)
+    except (TypeError, ValueError) as error:
+        why = str(error).strip().partition("\n")[0]
+        raise Refusal(f"the {kind} that the function returns is no table of events: {why}") from None
+    if isinstance(answer, ak.Array) and isinstance(answer.type.content, ak.types.UnknownType):
+        return ak.Array(ak.contents.RecordArray([], [], 0))
+    if not isinstance(answer, ak.Array) or not answer.fields or answer.ndim > 1 or answer.layout.is_tuple:
+        kind = str(answer.type) if isinstance(answer, ak.Array) else kind
+        raise Refusal(
+            f"with write=, the function must return events with named columns, and returns a {kind:.200}. "
+            'Return events[cut], or a dictionary with an array for each column, as in {"pt": pt}'
+        )
+    if answer.layout.is_option and ak.any(ak.is_none(answer)):
+        raise Refusal("some of the events that the function returns are None: select with events[cut], and no mask")
+    return ak.drop_none(answer, axis=0) if answer.layout.is_option else answer
+
+
+def _column(name: object, values: Any) -> Any:
+    import awkward as ak
+    import numpy as np
+
+    is_array = isinstance(values, ak.Array | list) or (hasattr(values, "__array__") and np.ndim(values))
+    if not isinstance(name, str) or not is_array:
+        raise TypeError(f"{name!r} must be a text with an array of one value for each event, as np.full makes")
+    return values if isinstance(values, ak.Array | list | np.ndarray) else np.asarray(values)
+
+
+def _packed(layout: Any, is_root: bool) -> Any:
+    """Return no more than a file holds: no behaviours, nothing that was left out, and for ROOT no needless option."""
+    import awkward as ak
+    import numpy as np
+
+    contents, text = ak.contents, layout.parameter("__array__")
+    kept = {"__array__": text} if text in ("string", "bytestring", "char", "byte") else None
+    if layout.is_option:
+        is_valid, inner = layout.mask_as_bool(valid_when=True), _packed(layout.project(), is_root)
+        index = ak.index.Index64(np.where(is_valid, np.cumsum(is_valid) - 1, -1))
+        return inner if is_root and is_valid.all() else _optional(index, inner)
+    if layout.is_indexed:
+        return _packed(layout.project(), is_root)
+    if layout.is_record:
+        fields = [_packed(layout.content(i), is_root) for i in range(len(layout.contents))]
+        return contents.RecordArray(fields, None if layout.is_tuple else layout.fields, len(layout))
+    if layout.is_regular and not kept:
+        items = _packed(layout.content[: len(layout) * layout.size], is_root)
+        return contents.RegularArray(items, layout.size, len(layout))
+    if layout.is_list:
+        lists = layout.to_ListOffsetArray64(True)
+        items = _packed(lists.content[: lists.offsets[-1]], is_root)
+        return contents.ListOffsetArray(lists.offsets, items, parameters=kept)
+    if layout.is_numpy:
+        return contents.NumpyArray(np.ascontiguousarray(layout.data), parameters=kept).to_RegularArray()
+    return layout
+
+
+def _optional(index: Any, layout: Any) -> Any:
+    """pyarrow writes a missing record only if its fields may be missing too, and no missing array of a fixed size."""
+    import awkward as ak
+    import numpy as np
+
+    if layout.is_record:
+        every = ak.index.Index64(np.arange(len(layout)))
+        layout = layout.copy(contents=[_optional(every, field) for field in layout.contents])
+    return ak.contents.IndexedOptionArray.simplified(
+        index, layout.to_ListOffsetArray64() if layout.is_regular else layout
+    )
+
+
+def _plain(events: Any, name: str) -> Any:
+    import awkward as ak
+
+    events = ak.Array(_packed(events.layout, name.endswith(".root")))
+    if name.endswith(".parquet") and not importlib.util.find_spec("pyarrow"):
+        raise Refusal(f"the job's software needs pyarrow to write {name}")
+    for field, kind in zip(events.fields, events.type.content.contents, strict=True):
+        if cause := _unfit(kind, name.endswith(".root")):
+            raise Refusal(f"{name} cannot hold the column {field}, whose type is {kind!s:.200}: {cause}")
+    return events
+
+
+def _unfit(kind: Any, is_root: bool, depth: int = 0) -> str:
+    """Say why a column's type cannot be written. A TTree, as uproot writes it, has at most one level of lists."""
+    from awkward import types
+
+    other = ", or write Parquet"
+    match kind:
+        case types.UnionType():
+            return "give all its values one type"
+        case types.NumpyType() if kind.primitive.startswith(("complex", "float128")):
+            return "convert it to real numbers of at most 64 bits"
+        case types.RecordType() if kind.is_tuple or not kind.fields:
+            return "name its fields, as with ak.zip of a dictionary"
+        case types.RecordType():
+            return next(filter(None, (_unfit(inner, is_root, depth) for inner in kind.contents)), "")
+        case types.NumpyType() if is_root and not re.fullmatch(r"bool|u?int\d+|float(32|64)", kind.primitive):
+            return "convert it to a plain number" + other
+        case types.NumpyType() | types.UnknownType():
+            return ""
+        case types.OptionType() if is_root:
+            return "replace what is missing, as with ak.fill_none" + other
+        case _ if is_root and (depth or kind.parameter("__array__") == "bytestring"):
+            return "flatten it to one list of numbers for each event" + other
+    return _unfit(kind.content, is_root, depth + 1)
+
+
+class _Head(NamedTuple):
+    """Comes before the buffers of one range."""
+
+    form: str
+    entries: int
+    sizes: dict[str, int]
+
+
+def spool(file: IO[bytes], events: Any) -> None:
+    import awkward as ak
+    import cramjam  # which uproot needs too
+
+    if events is not None and events.fields:
+        form, entries, buffers = ak.to_buffers(events)
+        packed = {key: cramjam.lz4.compress_block(one.tobytes()) for key, one in buffers.items()}
+        pickle.dump((form.to_json(), entries, {key: len(one) for key, one in packed.items()}), file)
+        file.writelines(map(memoryview, packed.values()))
+
+
+def _heads(parts: Sequence[Path]) -> Iterator[tuple[_Head, IO[bytes]]]:
+    for part in parts:
+        with part.open("rb") as file:
+            while file.peek(1):
+                head = _Head(*pickle.load(file))
+                end = file.tell() + sum(head.sizes.values())
+                yield head, file
+                file.seek(end)
+
+
+def _common(parts: Sequence[Path]) -> Any:
+    """Return no events, of a type that holds those of all ranges. An empty range's counts only if all are empty."""
+    import awkward as ak
+
+    heads = dict.fromkeys((head.form, head.entries > 0) for head, _ in _heads(parts))
+    forms = [form for form, has_any in heads if has_any] or [form for form, _ in heads][:1]
+    kinds = [ak.Array(ak.forms.from_json(form).length_zero_array()) for form in forms]
+    common = {field: kinds[0][field] for field in kinds[0].fields} if kinds else {}
+    for kind in kinds[1:]:
+        if odd := ", ".join(sorted(common.keys() ^ kind.fields)):
+            raise Refusal(f"only some ranges of this job return {odd:.200}: return the same columns from each")
+        for field, before in common.items():
+            common[field] = ak.concatenate([before, kind[field]], mergebool=False)
+            if _unfit(common[field].type.content, False):
+                one, other = before.type.content, kind[field].type.content
+                raise Refusal(f"the column {field} is {one} in one range and {other} in another: give it one type")
+    return ak.Array(common) if common else None
+
+
+def _ranges(parts: Sequence[Path], common: Any) -> Iterator[Any]:
+    import awkward as ak
+    import cramjam
+
+    for head, file in _heads(parts):
+        if head.entries:
+            buffers = {key: cramjam.lz4.decompress_block(file.read(size)) for key, size in head.sizes.items()}
+            events = ak.from_buffers(head.form, head.entries, {key: memoryview(one) for key, one in buffers.items()})
+            if events.fields != common.fields or events.type.content != common.type.content:
+                events = ak.Array({field: _widened(field, events[field], common[field]) for field in common.fields})
+            yield events
+
+
+def _widened(field: str, column: Any, like: Any) -> Any:
+    import awkward as ak
+
+    def largest(layout: Any, **_rest: Any) -> None:
+        if layout.is_numpy and layout.dtype.kind in "iu" and layout.data.size:
+            found.append(max(int(layout.data.max()), -int(layout.data.min())))
+
+    if column.type.content == like.type.content:
+        return column
+    found, wide = [0], ak.enforce_type(ak.concatenate([like, column]), like.type.content)
+    ak.transform(largest, column, return_value="none")
+    if max(found) > 1 << 53 and str(like.type).count("float") > str(column.type).count("float"):
+        one, other = column.type.content, like.type.content
+        raise Refusal(f"the column {field} is {one} in one range, which {other} would round: give it one type")
+    return wide
+
+
+def _groups(ranges: Iterator[Any]) -> Iterator[list[Any]]:
+    group, size = [], 0
+    for events in ranges:
+        group.append(events)
+        if (size := size + events.nbytes) >= _GROUP_BYTES:
+            yield group
+            group, size = [], 0
+    if group:
+        yield group
+
+
+def write(output: Path, parts: Sequence[Path], tree: str) -> None:
+    """Turn the spools of all of a job's steps into its file."""
+    common = _common(parts)
+    if output.suffix == ".root":
+        _write_root(output, common, lambda: _ranges(parts, common), tree)
+    else:
+        _write_parquet(output, common, _groups(_ranges(parts, common)))
+
+
+def _write_parquet(output: Path, common: Any, groups: Iterator[list[Any]]) -> None:
+    import awkward as ak
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    schema = pa.schema([]) if common is None else ak.to_arrow_table(common, extensionarray=False).schema
+    # A dictionary costs most of the time, and seldom pays for measured numbers.
+    with pq.ParquetWriter(output, schema, compression="zstd", use_dictionary=False) as writer:
+        for group in groups:
+            table = pa.concat_tables(ak.to_arrow_table(events, extensionarray=False) for events in group)
+            writer.write_table(table, row_group_size=len(table))
+
+
+def _branches(events: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
+    """As in NanoAOD, the records Jet become the branches Jet_pt and so on."""
+    import awkward as ak
+
+    for field in events.fields:
+        if (column := events[field]).fields:
+            yield from _branches(column, f"{prefix}{field}_")
+        elif str(column.type).endswith("unknown"):
+            yield prefix + field, ak.values_astype(column, float, including_unknown=True)
+        else:
+            yield prefix + field, column
+
+
+def _counted(columns: dict[str, Any], ranges: Iterator[Any]) -> dict[str, list[str]]:
+    """Return the lists that each counter is for. Jet_pt and Jet_eta share nJet if all events allow."""
+    import numpy as np
+
+    lists = [name for name, column in columns.items() if column.layout.is_list and not column.layout.is_regular]
+    lists = [name for name in lists if columns[name].ndim > 1]  # which a text has not
+    stems = {name: stem for name in lists if "_" in name and (stem := name.partition("_")[0]) not in columns}
+    misfits = set[str]()
+    for events in ranges if lists else ():
+        values = {name: column.layout for name, column in _branches(events)}
+        lengths = {name[1:]: one.data for name, one in values.items() if name[:1] == "n" and one.is_numpy}
+        for name in lists:
+            own = np.diff(values[name].to_ListOffsetArray64().offsets.data)
+            if name in stems and not np.array_equal(own, lengths.setdefault(stems[name], own)):
+                del stems[name]
+            if f"n{name}" in values and not np.array_equal(own, lengths.get(name, ())):
+                misfits.add(name)
+    for name in sorted(misfits - stems.keys()):
+        raise Refusal(f"n{name} is not the length of {name}, as ROOT needs: set it to ak.num of that, or leave it out")
+    counted: dict[str, list[str]] = {}
+    for name in lists:
+        counted.setdefault(stems.get(name, name), []).append(name)
+    return counted
+
+
+def _write_root(output: Path, common: Any, ranges: Callable[[], Iterator[Any]], name: str) -> None:
+    import awkward as ak
+    import uproot
+
+    def for_uproot(events: Any) -> dict[str, Any]:
+        """It shares a counter only among the fields of a record."""
+        columns = dict(_branches(events))
+        for stem, names in counted.items():
+            columns.pop(f"n{stem}", None)
+            if names != [stem]:
+                columns[stem] = ak.zip({one[len(stem) + 1 :]: columns.pop(one) for one in names}, depth_limit=2)
+        return columns
+
+    branches = [] if common is None else list(_branches(common))
+    for twice, count in Counter(branch for branch, _ in branches).most_common(1):
+        if count > 1:
+            raise Refusal(f"two columns would both be the branch {twice}: leave one out")
+    counted = _counted(dict(branches), ranges())
+    types = {key: column.type.content for key, column in for_uproot(common).items()} if branches else {"none": {}}
+    with uproot.recreate(output, compression=uproot.ZSTD(1)) as file:
+        tree = file.mktree(name, types)  # an empty record is the one way to a tree with no branch
+        for group in _groups(ranges()):
+            tree.extend(for_uproot(ak.concatenate(group) if len(group) > 1 else group[0]))

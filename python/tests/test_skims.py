@@ -1,0 +1,282 @@
+"""tess.map(write=), and maps over Parquet."""
+
+import collections
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+
+import awkward as ak
+import numpy as np
+import pytest
+import uproot
+from conftest import SIZES, running
+
+import tess
+from tess import parquet, skims
+from tess.command import Refusal
+
+pq = pytest.importorskip("pyarrow.parquet")
+both = pytest.mark.parametrize("name", ["skim.parquet", "skim.root"])
+TOTAL = sum(SIZES)
+NESTED = ak.Array(
+    [
+        {"number": i, "Jet": [{"pt": i / 2, "tag": j == 1} for j in range(i % 3)], "w": i if i % 5 else None}
+        for i in range(60_000)
+    ]
+)
+
+
+def rows(events):
+    """tolist() fails at some missing values in awkward 2.6 with numpy 2.5."""
+    return events.layout._to_list(None, None)
+
+
+def load(path):
+    return (
+        ak.Array(pq.read_table(path).to_pylist()) if path.suffix == ".parquet" else uproot.open(path)["Events"].arrays()
+    )
+
+
+def written(folder, name, *answers):
+    parts = [folder / f"part{i}" for i in range(len(answers))]
+    for part, answer in zip(parts, answers, strict=True):
+        with part.open("wb") as file:
+            skims.spool(file, skims.split(answer, 1, name)[0])
+    skims.write(folder / name, parts, "Events")
+    return load(folder / name)
+
+
+@both
+def test_ranges_of_other_types_get_a_common_one(tmp_path, name):
+    got = written(
+        tmp_path,
+        name,
+        {"id": np.array([]), "x": [], "jets": []},  # whose float64 must not round the numbers
+        {"id": np.array([2**60 + 1]), "x": np.array([1], "i4"), "jets": [[]]},
+        None,
+        [],
+        {"jets": [[1.5, 2]], "x": [0.5], "id": np.array([3], "i4")},
+    )
+    assert got[["id", "x", "jets"]].tolist() == [
+        {"id": 2**60 + 1, "x": 1, "jets": []},
+        {"id": 3, "x": 0.5, "jets": [1.5, 2]},
+    ]
+
+
+@both
+@pytest.mark.parametrize(
+    ("answers", "cause"),
+    [
+        ([{"x": [1]}, {"x": [1], "y": [2]}], "only some ranges of this job return y"),
+        ([{"x": [1]}, {"x": [[1]]}], "x is int64 in one range and var"),
+        ([{"x": [True]}, {"x": [2]}], "x is bool in one range"),
+        ([{"x": [2**60 + 1]}, {"x": [0.5]}], "would round"),
+        ([{"x": np.array([2**63 + 1], "u8")}, {"x": [-1]}], "would round"),
+        ([{"j": [{"a": 1}]}, {"j": [{"b": 1}]}], "j is .* in one range"),
+        ([{"x": [1, 2], "y": [1]}], "no table of events"),
+        ([{"x": [1, 2], "y": 1.5}], "'y' must be"),
+        ([{"x": [1, 2], "y": "ab"}], "'y' must be"),
+        ([{"x": [1, "a"]}], "give all its values one type"),
+        ([np.arange(3)], "named columns"),
+        ([NESTED.Jet], "named columns"),
+        ([tess.Sum(3)], "named columns"),
+        ([NESTED[:3].mask[[True, False, True]]], "are None"),
+        ([({"x": [1]}, {"read": 1})], "a pair must be"),
+    ],
+)
+def test_what_a_file_cannot_hold_is_refused(tmp_path, name, answers, cause):
+    with pytest.raises(Refusal, match=cause):
+        written(tmp_path, name, *answers)
+
+
+def test_parquet_keeps_nested_and_missing_values(tmp_path):
+    some = ak.with_field(NESTED[:50], ak.firsts(NESTED.Jet[:50]), "lead")
+    some = ak.with_field(some, ak.with_name(some.Jet, "Momentum4D"), "Jet")
+    some = ak.with_field(some, ak.combinations(some.Jet.pt, 2, fields=["a", "b"]), "pairs")
+    some = ak.with_field(ak.with_field(some, np.ones((50, 3), "f4"), "cov"), ["a", "bc"] * 25, "text")
+    full = ak.with_field(some[1:3], [7, 8], "w")
+    written(tmp_path, "skim.parquet", full, some[some.number % 2 == 0], some[:0])
+    got = (table := pq.read_table(tmp_path / "skim.parquet")).to_pylist()
+    assert rows(parquet.from_arrow(table[3:])) == got[3:]
+    assert got == rows(full) + rows(some[::2])
+
+
+def test_root_has_the_branches_of_nanoaod(tmp_path):
+    some = ak.with_field(NESTED[:9][["number", "Jet"]], ak.num(NESTED.Jet[:9]), "nJet")
+    some = ak.with_field(ak.with_field(some, np.ones((9, 3), "f4"), "cov"), ["a", "bc", ""] * 3, "text")
+    got = written(tmp_path, "skim.root", some[:4], some[4:])
+    assert sorted(got.fields) == ["Jet_pt", "Jet_tag", "cov", "nJet", "number", "text"]
+    assert [got[c].tolist() for c in ("Jet_pt", "cov", "text")] == [
+        c.tolist() for c in (some.Jet.pt, some.cov, some.text)
+    ]
+    flat = {"Jet_pt": some.Jet.pt, "Jet_tag": some.Jet.tag, "Jet_hard": some.Jet.pt[some.Jet.pt > 2]}
+    got = written(tmp_path, "skim.root", flat)
+    assert sorted(got.fields) == ["Jet_hard", "Jet_pt", "Jet_tag", "nJet", "nJet_hard"]
+    assert got[list(flat)].tolist() == ak.Array(flat).tolist()
+    assert written(tmp_path, "skim.root", {"top": ak.max(some.Jet.pt[1:3], axis=1)}).top.tolist() == [0.5, 1]
+    for answer, cause in [
+        ({"x": [[1]], "nx": [2]}, "nx is not the length"),
+        (ak.with_field(some, some.number, "Jet_pt"), "both be the branch Jet_pt"),
+        (NESTED[:9], "fill_none"),
+        ({"x": [[[1]]]}, "flatten"),
+    ]:
+        with pytest.raises(Refusal, match=cause):
+            written(tmp_path, "skim.root", answer)
+
+
+@both
+def test_other_tables(tmp_path, name):
+    want = [{"a": 1, "b": 0.5}, {"a": 2, "b": 1.5}]
+    for table in (
+        want,
+        np.array([(1, 0.5), (2, 1.5)], "i4,f8").view([("a", "i4"), ("b", "f8")]),
+        ak.to_arrow_table(ak.Array(want), extensionarray=False),
+    ):
+        assert written(tmp_path, name, table).tolist() == want
+
+
+@both
+def test_a_data_frame(tmp_path, name):
+    pd = pytest.importorskip("pandas")
+    table = pd.DataFrame({"a": [1, 2, 3], "s": ["x", "y", "z"], "j": [[1.5], [], [2.5]]}).rename_axis("entry")
+    got = written(tmp_path, name, table[1:], table[:0])[["entry", "a", "s", "j"]]
+    assert got.tolist() == [{"entry": 1, "a": 2, "s": "y", "j": []}, {"entry": 2, "a": 3, "s": "z", "j": [2.5]}]
+
+
+@pytest.fixture(scope="module")
+def grid(tmp_path_factory, archive):
+    own = tmp_path_factory.mktemp("archive")
+    for name in ("tree", "rntuple"):
+        subprocess.run(["cp", "-r", archive / name, own], check=True)
+    (own / "table").mkdir()
+    ak.to_parquet(NESTED[:45_000], own / "table/a.parquet", row_group_size=20_000)
+    ak.to_parquet(NESTED[:0], own / "table/b.parquet")
+    pq.write_table(
+        ak.to_arrow_table(NESTED[45_000:], extensionarray=False), own / "table/c.parquet", row_group_size=999
+    )
+    with running(tmp_path_factory.mktemp("grid"), own) as folder:
+        yield folder
+
+
+def numbers(events):
+    return tess.Concat(ak.to_numpy(events.number))
+
+
+def thirds(events):
+    return events[events.number % 3 == 2], {"seen": collections.Counter(all=len(events))}
+
+
+def files(task, folder, name):
+    return [load(folder / str(job["job"]) / name) for job in task.get(folder)["jobs"]]
+
+
+@both
+def test_a_skim_has_each_event_once_and_the_next_map_reads_it(grid, tmp_path, name):
+    skim = tess.map(thirds, ["tree", "rntuple"], write=name, entries_per_step=450, chunk_size=200)
+    after = tess.map(numbers, input_task=skim, entries_per_step=500)
+    want = list(range(2, TOTAL, 3))
+    counts = {"read": TOTAL, "written": len(want), "seen": {"all": TOTAL}}
+    assert skim.results() == {"tree": counts, "rntuple": counts} == tess.MapTask(skim.id).results()
+    assert {key: got.tolist() for key, got in after.results().items()} == {"tree": want, "rntuple": want}
+    for events in files(skim, tmp_path, name):
+        assert events.Jet_pt.tolist() == [[n / 2] * 2 for n in want]
+    subprocess.run(["tess", "dataset", "add", dataset := name[5:] + "s", f"--from-task={skim.id}"], check=True)
+    assert [got.tolist() for got in tess.map(numbers, dataset).results().values()] == [want, want]
+
+
+@both
+def test_empty_skims_are_files_that_the_next_map_passes_over(grid, tmp_path, name):
+    def last(events):
+        return None if events.number[0] < 1000 else events[events.number > 3700]
+
+    skim = tess.map(last, "tree", write=name, files_per_job=1, chunk_size=5000)
+    assert tess.map(numbers, input_task=skim.id).result().tolist() == list(range(3701, TOTAL))
+    jobs = skim.get(tmp_path)["jobs"]
+    got = [
+        pq.read_table(p) if p.suffix == ".parquet" else uproot.open(p)["Events"]
+        for p in (tmp_path / str(job["job"]) / name for job in jobs)
+    ]
+    shapes = [(len(one), one.column_names) if name == "skim.parquet" else (one.num_entries, one.keys()) for one in got]
+    assert [(count, "number" in columns) for count, columns in shapes] == [(0, 0), (0, 0), (0, 1), (99, 1)]
+
+
+def test_parquet_is_read_by_range_and_by_column(grid):
+    def whole(events):
+        return tess.Concat(events)
+
+    tasks = [tess.map(whole, "table", entries_per_step=17_001, chunk_size=size) for size in (7000, "50 kB")]
+    narrow = tess.map(whole, "table", columns=["Jet.pt", "num*"], optional=["absent"], check=False)
+    assert all(rows(task.result()) == rows(NESTED) for task in tasks)
+    with pytest.warns(match="optional absent"):
+        got = narrow.result()
+    assert (got.fields, got.Jet.fields, got.Jet.pt.tolist()) == (["number", "Jet"], ["pt"], NESTED.Jet.pt.tolist())
+    with pytest.raises(tess.TaskFailed, match="has no column Muon"):
+        tess.map(whole, "table", columns="Muon").result()
+
+
+def test_a_call_that_is_repeated_is_written_once(grid, tmp_path):
+    cache = {}
+
+    def noisy(events, chunk):
+        cache[chunk.first] = np.random.default_rng(chunk.seed).random(len(events))
+        return {"number": events.number, "smear": cache[chunk.first]}
+
+    skim = tess.map(noisy, "tree", write="s.parquet", chunk_size=300)
+    assert skim.result() == {"read": TOTAL, "written": TOTAL} == skim.partial().value
+    assert files(skim, tmp_path, "s.parquet")[0].number.tolist() == list(range(TOTAL))
+
+
+def test_reuse_sample_delivery_and_pools(grid, tmp_path):
+    want = list(range(2, TOTAL, 3))
+    tess.map(thirds, "tree", write="s.parquet", reuse=True).wait()
+    again = tess.map(thirds, "tree", write="s.parquet", reuse=True, deliver="disk:skim")
+    sampled = tess.map(thirds, "table", write="s.parquet", sample="10%")
+    again.wait()
+    delivered = next(grid.with_name(grid.name + "-disk").rglob("s.parquet"))
+    assert load(delivered).number.tolist() == want
+    assert json.loads((delivered.parents[1] / "manifest.json").read_text())["jobs"][0]["reused"]
+    with pytest.warns(match="sample"):
+        counts, (got,) = sampled.result(), files(sampled, tmp_path, "s.parquet")
+    assert counts["read"] < len(NESTED) / 2
+    assert 0 < counts["written"] == len(got) == len(set(got.number.tolist()))
+    with tess.Pool(slots=1) as pool:
+        skim = pool.map(thirds, "tree", write="s.parquet")
+        assert [pool.map(numbers, input_task=skim).result().tolist() for _ in range(2)] == [want, want]
+
+
+def test_usage():
+    for options in ({"write": "a/b.root"}, {"write": "skim.csv"}, {"write": "s.root", "reduce": max}):
+        with pytest.raises(tess.UsageError, match="write"):
+            tess.map(thirds, "tree", **options)
+
+
+def test_a_reclaim_neither_loses_nor_repeats_an_event(own_grid, tmp_path):
+    """The function stops in the middle of a step, with some of its ranges spooled, until its pilot has been killed."""
+    pilots = [p for p in json.loads((own_grid / "processes.json").read_text()) if p["role"] == "pilot"]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+
+        def halting(events):
+            if events.number[0] == 2100:
+                with contextlib.suppress(ConnectionError), socket.create_connection(address) as connection:
+                    connection.recv(1)
+            return events
+
+        skim = tess.map(halting, "tree", write="s.root", entries_per_step=200, chunk_size=100, save_every="1s")
+        halted = server.accept()[0]
+    with halted:
+        for pilot in pilots:
+            os.kill(pilot["pid"], signal.SIGKILL)
+        assert halted.recv(1) == b""
+    others = [subprocess.Popen(pilot["argv"]) for pilot in pilots]
+    try:
+        assert skim.result() == {"read": TOTAL, "written": TOTAL}
+        assert files(skim, tmp_path / "got", "s.root")[0].number.tolist() == list(range(TOTAL))
+        assert "lost" in subprocess.check_output(["tess", "show", f"{skim.id}.0"], text=True)
+    finally:
+        for pilot in others:
+            pilot.terminate()
+            pilot.wait()
