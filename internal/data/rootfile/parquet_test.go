@@ -10,13 +10,9 @@ import (
 	"example.org/tess/api"
 )
 
-// testdata/make_parquet.py makes the file, and prints these places.
-var (
-	parquetX     = Ranges{{4, 199}, {688, 836}}
-	parquetJetPt = Ranges{{508, 688}, {1092, 1236}}
-)
-
 func TestParquet(t *testing.T) {
+	// testdata/make_parquet.py makes the file, and prints these places.
+	x, jetPt := Ranges{{4, 199}, {688, 836}}, Ranges{{508, 688}, {1092, 1236}}
 	var rd Reader
 	data := read(t, "testdata/groups.parquet")
 	if n, err := countIn(t, &rd, data, "any"); n != 30 || err != nil {
@@ -26,9 +22,9 @@ func TestParquet(t *testing.T) {
 		t.Errorf("its view is %v, %v", v, err)
 	}
 	// The footer says where columns start, so a gap before it keeps them out of the tail that readers take.
-	footer := parquetJetPt[len(parquetJetPt)-1].End
+	footer := jetPt[len(jetPt)-1].End
 	data = slices.Concat(data[:footer], make([]byte, parquetTail), data[footer:])
-	for name, want := range map[string]Ranges{"x": parquetX, "Jet.pt": parquetJetPt} {
+	for name, want := range map[string]Ranges{"x": x, "Jet.pt": jetPt} {
 		got, err := locateIn(t, &rd, data, "any", name, "absent")
 		if want = append(Ranges{{0, 4}, {int64(len(data) - parquetTail), int64(len(data))}}, want...).Merge(); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%s is at %v, %v, want %v", name, got, err, want)

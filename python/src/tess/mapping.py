@@ -171,7 +171,9 @@ class MapTask(Task, Generic[T]):
         joined: dict[str, joins.Part] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:
-            manifest = Task(self.last_id).get(folder, glob=self._record, allow_equal_inputs=allow_equal_inputs)
+            manifest = Task(self.last_id).get(
+                folder, glob=None if self._record == RESULT else self._record, allow_equal_inputs=allow_equal_inputs
+            )
             for job, name in zip(manifest["jobs"], _names(manifest["jobs"]), strict=True):
                 if not (path := Path(folder, str(job["job"]), self._record)).exists():
                     continue

@@ -105,9 +105,12 @@ class Reader:
     @property
     def _tree(self) -> Any:
         if self._opened is None:
+            import uproot
+
             from tess import parquet
 
-            if (source := self._source(self._url)).chunk(0, 4).raw_data.tobytes() == parquet.MAGIC:
+            source = self._source(self._url, **uproot.open.defaults)
+            if source.chunk(0, len(parquet.MAGIC)).raw_data.tobytes() == parquet.MAGIC:
                 self._opened = parquet.Table(source)
             else:
                 with source:

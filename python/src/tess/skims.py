@@ -200,7 +200,7 @@ def spool(file: IO[bytes], events: Any) -> None:
         form, entries, buffers = ak.to_buffers(events)
         packed = {key: cramjam.lz4.compress_block(one.tobytes()) for key, one in buffers.items()}
         pickle.dump((form.to_json(), entries, {key: len(one) for key, one in packed.items()}), file)
-        file.writelines(map(memoryview, packed.values()))
+        file.writelines(memoryview(one) for one in packed.values())
 
 
 def _heads(parts: Sequence[Path]) -> Iterator[tuple[_Head, IO[bytes]]]:
