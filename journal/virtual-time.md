@@ -113,3 +113,17 @@ Those numbers choose the same faults today, but a new lasting fault changes what
 A seed costs 10 to 25 seconds of CPU, and the profile is flat: TLS handshakes take 11%, and `simnet` 5%. One thread is the cheapest, at 14 seconds against 18 with two.
 
 No simulator was deleted. Those of Raft and of the log's copy replay exactly and run far more faults a second, and `bench/virtual` runs nights that are a thousand times as large.
+
+## More fresh seeds
+
+Another 305 ran from 10000, 11000 and 12000 on: 121 on `67c4bacf`, and then, with [old tasks' records moving to the stores](old-tasks.md), 73 on `87e5d67a` and 111 on `3209d95f`. 301 passed, and none lost an output or gave a wrong answer.
+The checks were left as they are, so these four can fail again.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 11000 | A job that saves lost 120 s. | Its pilot reached no cache or store for over five minutes, after which a program goes on unsaved. P6 states that limit, and the check does not know it. |
+| 11080 | Such a job lost 39 s. | The same fault. A second run, with each start noted, showed a racer that was stopped when its rival's pilot died, and a job that went on from the rival's lesser save. That is known issue 4431. The check counts the racer's work as the job's. |
+| 10060 | Jobs waited until the run's end. | One of two origins was 4 s away for good, and files with no checksum wait to be compared with its copy. `tess grid --check` named it and the remedy. I did not look into why that distance is too far. |
+| 12013 | No verdict. | Pebble's abandoned mutex again, after rot in a matchmaker's table. |
+
+The four scripts of the model tester's that had shown faults passed unchanged on `165533ca`. On `3209d95f`, the burst of bindings and the relay's restart passed at 1% loss, and the other two as they are.
