@@ -74,6 +74,9 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Leases and bindings on a thin link](thin-links.md)
 - [A server can do only what the leader has granted it](granted-rights.md)
 - [Seeds that do not repeat](seeds.md)
+- [Old tasks' records move to the stores](old-tasks.md)
+- [Sites renew their tokens, and changes leave a trail](token-renewal.md)
+- [Recording where the hours went](hours.md)
 
 ## Caches, origins and stores
 
@@ -117,6 +120,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Trees by day](trees-by-day.md)
 - [Plain blocks, encrypted once](plain-blocks.md)
 - [Storing each piece of a save once, and sealing it](saves-once.md)
+- [Filling links while caches serve](links-while-caches-serve.md)
 
 ## Pilots and jobs
 
@@ -157,6 +161,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Pilots that the factory could not see, or took for waiting](batch-states.md)
 - [Checking only what a run has used](checking-what-was-used.md)
 - [Saving unmodified programs](saving-unmodified-programs.md)
+- [Confining jobs: ranges, the grid only, and pinned cores](confinement.md)
+- [A downtime is the end of a pilot's time](downtimes.md)
 
 ## Commands and clients
 
@@ -177,6 +183,9 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Sending a function, or running the script again](script-again.md)
 - [No command prints a secret](secrets-in-output.md)
 - [One device flow for logins](device-flow.md)
+- [From an edit to its plot: pools](pool.md)
+- [A client for laptops: macOS and `tess://`](laptops.md)
+- [Selecting tasks by name](campaigns.md)
 
 ## Testing and measuring
 
@@ -212,6 +221,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Checking the promises of 0.9](promises-0.9.md)
 - [What the rules of 0.9 cost](cost-of-0.9.md)
 - [Trying to get a wrong answer from saves](testing-saves.md)
+- [What should we buy?](what-to-buy.md)
 
 ## The code
 

@@ -110,6 +110,59 @@ Times without a unit are over the limit.
 **Links set the bulk, and lost saves the tail.** The links end together at 1.15, with 12% of what jobs read crossing them. No slow machine is left among the last jobs. All ten are of about six hours, and lost 0.3 to 0.4 of the bound when a machine was lost.
 At 40,000 slots, such jobs were those whose images could not be resumed while their site was down, since the model gives each site a [class of machine](auto-save-planning.md) of its own.
 
+## The full size, after those changes
+
+This is `simulate real-night --full-size --seeds 900201 --table` on `67c4bacf`, a seed that nothing was tuned on. It took 80 minutes and 22 GB.
+
+4967656 jobs on 499936 slots took 39431 s, which stands for 11.0 h: **1.36 times the limit** of 29074 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.87, the last long job 0.70, bytes out of the caches 0.65, bytes over the sites' links 0.65, work over the GPUs 0.56, cold bytes out of the origins 0.55.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 20 | 1.14 | 1.15 | 1.18 | 0.03 | 0.63 | 1.02 |
+| Computing (pilots) | 15665 | 1.02 | 1.11 | 1.36 | 0.24 | 0.62 | 0.95 |
+| Uploads (pilots) | 15663 | 0.98 | 1.09 | 1.36 | 0.27 | 0.49 | 0.85 |
+| Deliveries (regions) | 16 | 1.25 | 1.34 | 1.36 | 0.02 | 0.50 | 0.91 |
+
+| Slot time | Up to the 90%, at 1.11 | In the tail |
+|---|---|---|
+| Computing | 78.0% | 0.3% |
+| Computing what was then lost | 1.5% | 0.0% |
+| Starting | 0.8% | 0.0% |
+| On disk | 0.0% | 0.0% |
+| Reading from a cache, over the site's link | 4.9% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 2.8% | 0.1% |
+| Empty: data is elsewhere, and the link has room | 0.0% | 0.0% |
+| Empty: a queued job could run here | 0.4% | 0.0% |
+| Empty: no queued job fits | 0.0% | 0.0% |
+| Empty: no job | 11.6% | 99.6% |
+| Sending outputs, beside the rest | 1.3% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t1519-j100 (saves, 1 cores, r5) | 1.36 | 0.00 | 0.18 | 0.03 | 0.75 | 0.10 | 0.29 | 0.00 | 0.52 | lost, stopped | a fault |
+| t11172-j70 (unsaved, 1 cores, r10) | 1.34 | 0.00 | 0.09 | 0.03 | 0.74 | 0.35 | 0.13 | 0.00 | 0.74 | lost | a slower machine |
+| t3320-j156 (saves, 1 cores, r9) | 1.34 | 0.00 | 0.00 | 0.19 | 0.74 | 0.41 | 0.00 | 0.00 | 0.74 | stopped | a slower machine |
+| t3320-j145 (saves, 1 cores, r9) | 1.33 | 0.00 | 0.00 | 0.16 | 0.74 | 0.34 | 0.09 | 0.00 | 0.74 | outrun | a slower machine |
+| t3320-j158 (saves, 1 cores, r9) | 1.33 | 0.00 | 0.00 | 0.19 | 0.74 | 0.39 | 0.00 | 0.00 | 0.74 | stopped | a slower machine |
+| t8253-j1344 (saves, 1 cores, r5) | 1.32 | 0.00 | 0.44 | 0.00 | 0.74 | 0.07 | 0.06 | 0.00 | 0.17 | stopped, lost | more work |
+| t3320-j154 (saves, 1 cores, r9) | 1.32 | 0.00 | 0.00 | 0.19 | 0.74 | 0.39 | 0.00 | 0.00 | 0.74 | stopped | a slower machine |
+| t6518-j595 (saves, 2 cores, r3) | 1.32 | 0.00 | 0.25 | 0.02 | 0.75 | 0.02 | 0.29 | 0.00 | 0.55 | lost, stopped | a fault |
+| t3320-j159 (saves, 1 cores, r9) | 1.32 | 0.00 | 0.00 | 0.19 | 0.74 | 0.39 | 0.00 | 0.00 | 0.74 | stopped | a slower machine |
+| t11172-j105 (unsaved, 1 cores, r10) | 1.32 | 0.00 | 0.11 | 0.03 | 0.74 | 0.32 | 0.12 | 0.00 | 0.74 | lost | a slower machine |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 4350136 | 0.000 s | 0.000 s |
+| First block: from a binding until its program computes | 8899656 | 16.127 s | 854.732 s |
+| Commit: from a program's end until its output is committed | 4967656 | 2.304 s | 29.950 s |
+
+**The full size agrees with a fifth of it:** links end at 1.15 to 1.18, and fewer than 200 jobs of six hours make the rest. Half of the last ten could save, and yet stayed on slower machines.
+The worst-served user waited 23 times as long as under ideal fair share.
+
 ### The scoreboard, before and after
 
 These are paired changes from `778eda0c` to `c86e4791`, on seeds 900001 to 900012 at 1,000 slots, which nothing was tuned on. [Performance](../docs/reference/performance.md#nights-in-virtual-time) has the new figures themselves.
