@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -104,6 +105,18 @@ def test_parquet_keeps_nested_and_missing_values(tmp_path):
     assert got == rows(full) + rows(some[::2])
 
 
+def test_any_cutting_gives_the_same_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(skims, "_GROUP_BYTES", 3000)
+    some = ak.with_field(NESTED[:300], ak.firsts(NESTED.Jet[:300]), "lead")
+    some = ak.with_field(some, ak.pad_none(some.Jet.pt, 1), "padded")
+    some = ak.with_field(some, ["", "ab", None] * 100, "text")
+    for seed in range(5):
+        cuts = [0, *np.sort(np.random.default_rng(seed).integers(0, 300, 40)).tolist(), 300]
+        written(tmp_path, "s.parquet", *(some[a:b] for a, b in itertools.pairwise(cuts)))
+        assert pq.read_table(tmp_path / "s.parquet").to_pylist() == rows(some)
+        assert 1 < pq.read_metadata(tmp_path / "s.parquet").num_row_groups < 20
+
+
 def test_root_has_the_branches_of_nanoaod(tmp_path):
     some = ak.with_field(NESTED[:9][["number", "Jet"]], ak.num(NESTED.Jet[:9]), "nJet")
     some = ak.with_field(ak.with_field(some, np.ones((9, 3), "f4"), "cov"), ["a", "bc", ""] * 3, "text")
@@ -116,6 +129,9 @@ def test_root_has_the_branches_of_nanoaod(tmp_path):
     got = written(tmp_path, "skim.root", flat)
     assert sorted(got.fields) == ["Jet_hard", "Jet_pt", "Jet_tag", "nJet", "nJet_hard"]
     assert got[list(flat)].tolist() == ak.Array(flat).tolist()
+    odd = {"good_jets": some.Jet, "_x": some.Jet.pt, "a_b": some.Jet.pt, "na": some.cov}
+    want = ["_x", "a_b", "good_jets_pt", "good_jets_tag", "n_x", "na", "na_b", "ngood_jets"]
+    assert sorted(written(tmp_path, "skim.root", odd).fields) == want
     assert written(tmp_path, "skim.root", {"top": ak.max(some.Jet.pt[1:3], axis=1)}).top.tolist() == [0.5, 1]
     for answer, cause in [
         ({"x": [[1]], "nx": [2]}, "nx is not the length"),

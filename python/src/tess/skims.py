@@ -8,6 +8,7 @@ Invariant: the file has the events of the spools, in order and with the same val
 """
 
 import importlib.util
+import itertools
 import pickle
 import re
 import sys
@@ -43,15 +44,17 @@ def split(answer: Any, read: int, name: str) -> tuple[Any, dict[Any, Any]]:
 
 def sums(events: Any) -> dict[str, float]:
     """Return what stands for the events when a call is compared with another."""
-    import awkward as ak
     import numpy as np
 
-    found = {}
-    for field in events.fields if events is not None else ():
-        buffers = ak.to_buffers(events[field])[2]
-        numbers = (np.abs(one, dtype=float) for one in buffers.values() if one.dtype.kind in "biuf")
-        found[field] = sum(float(one.sum(where=np.isfinite(one))) for one in numbers)
-    return found
+    def total(layout: Any) -> float:
+        if layout.is_record:
+            return sum(map(total, layout.contents))
+        if not layout.is_numpy:
+            return 0 if layout.is_unknown else len(layout.content) + total(layout.content)
+        sizes = np.abs(layout.data, dtype=float) if layout.dtype.kind in "biuf" else np.zeros(0)
+        return float(whole if np.isfinite(whole := sizes.sum()) else sizes[np.isfinite(sizes)].sum())
+
+    return {} if events is None else dict(zip(events.fields, map(total, events.layout.contents), strict=True))
 
 
 def _package(value: object) -> str:
@@ -232,14 +235,33 @@ def _common(parts: Sequence[Path]) -> Any:
     return ak.Array(common) if common else None
 
 
+def _joined(key: str, pieces: list[Any]) -> Any:
+    """Join one buffer of ranges of one form. With a thousand columns, ak.concatenate would take most of the time."""
+    import numpy as np
+
+    if key.endswith("-data"):
+        return b"".join(map(memoryview, pieces))
+    is_offsets = key.endswith("-offsets")
+    joined, before = [np.zeros(int(is_offsets), np.int64)], 0
+    for places in (np.frombuffer(piece, np.int64) for piece in pieces):  # which count from 0, as _packed leaves them
+        joined.append(places[1:] + before if is_offsets else np.where(places < 0, places, places + before))
+        before += int(places[-1] if is_offsets else np.count_nonzero(places >= 0))
+    return np.concatenate(joined)
+
+
 def _ranges(parts: Sequence[Path], common: Any) -> Iterator[Any]:
+    """Yield all the events, in the common type, and in arrays as long as a group while the spools' type is the same."""
     import awkward as ak
     import cramjam
 
-    for head, file in _heads(parts):
-        if head.entries:
-            buffers = {key: cramjam.lz4.decompress_block(file.read(size)) for key, size in head.sizes.items()}
-            events = ak.from_buffers(head.form, head.entries, {key: memoryview(one) for key, one in buffers.items()})
+    def unpacked(head: _Head, file: IO[bytes]) -> tuple[_Head, dict[str, Any]]:
+        return head, {key: cramjam.lz4.decompress_block(file.read(size)) for key, size in head.sizes.items()}
+
+    filled = (unpacked(head, file) for head, file in _heads(parts) if head.entries)
+    for form, alike in itertools.groupby(filled, lambda one: one[0].form):
+        for group in _groups(alike, lambda one: sum(map(len, one[1].values()))):
+            buffers = {key: _joined(key, [some[key] for _, some in group]) for key in group[0][1]}
+            events = ak.from_buffers(form, sum(head.entries for head, _ in group), buffers)
             if events.fields != common.fields or events.type.content != common.type.content:
                 events = ak.Array({field: _widened(field, events[field], common[field]) for field in common.fields})
             yield events
@@ -262,11 +284,11 @@ def _widened(field: str, column: Any, like: Any) -> Any:
     return wide
 
 
-def _groups(ranges: Iterator[Any]) -> Iterator[list[Any]]:
+def _groups(ranges: Iterator[Any], size_of: Callable[[Any], int] = lambda events: events.nbytes) -> Iterator[list[Any]]:
     group, size = [], 0
-    for events in ranges:
-        group.append(events)
-        if (size := size + events.nbytes) >= _GROUP_BYTES:
+    for one in ranges:
+        group.append(one)
+        if (size := size + size_of(one)) >= _GROUP_BYTES:
             yield group
             group, size = [], 0
     if group:
@@ -308,13 +330,19 @@ def _branches(events: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
             yield prefix + field, column
 
 
-def _counted(columns: dict[str, Any], ranges: Iterator[Any]) -> dict[str, list[str]]:
+def _counted(columns: dict[str, Any], records: list[str], ranges: Iterator[Any]) -> dict[str, list[str]]:
     """Return the lists that each counter is for. Jet_pt and Jet_eta share nJet if all events allow."""
     import numpy as np
 
     lists = [name for name, column in columns.items() if column.layout.is_list and not column.layout.is_regular]
     lists = [name for name in lists if columns[name].ndim > 1]  # which a text has not
-    stems = {name: stem for name in lists if "_" in name and (stem := name.partition("_")[0]) not in columns}
+    begins = re.compile("(" + "|".join([*map(re.escape, records), "_*[^_]+"]) + ")_.")
+    stems = {name: found[1] for name in lists if (found := begins.match(name)) and found[1] not in columns}
+    stems = {
+        name: stem
+        for name, stem in stems.items()
+        if columns.get(f"n{stem}") is None or columns[f"n{stem}"].layout.is_numpy
+    }
     misfits = set[str]()
     for events in ranges if lists else ():
         values = {name: column.layout for name, column in _branches(events)}
@@ -350,7 +378,7 @@ def _write_root(output: Path, common: Any, ranges: Callable[[], Iterator[Any]], 
     for twice, count in Counter(branch for branch, _ in branches).most_common(1):
         if count > 1:
             raise Refusal(f"two columns would both be the branch {twice}: leave one out")
-    counted = _counted(dict(branches), ranges())
+    counted = _counted(dict(branches), [f for f in common.fields if common[f].fields] if branches else [], ranges())
     types = {key: column.type.content for key, column in for_uproot(common).items()} if branches else {"none": {}}
     with uproot.recreate(output, compression=uproot.ZSTD(1)) as file:
         tree = file.mktree(name, types)  # an empty record is the one way to a tree with no branch
