@@ -1122,8 +1122,10 @@ type Warm struct {
 	// The command of a process that forks the task's programs, and later those of the user's other tasks. See package stayup.
 	Starter []string `protobuf:"bytes,1,rep,name=starter,proto3" json:"starter,omitempty"`
 	// So many of the slots that its jobs leave are held for the user's next such task, each for up to hold_s, and so are their starters.
-	HoldSlots     uint32  `protobuf:"varint,2,opt,name=hold_slots,json=holdSlots,proto3" json:"hold_slots,omitempty"`
-	HoldS         float64 `protobuf:"fixed64,3,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"`
+	HoldSlots uint32  `protobuf:"varint,2,opt,name=hold_slots,json=holdSlots,proto3" json:"hold_slots,omitempty"`
+	HoldS     float64 `protobuf:"fixed64,3,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"`
+	// Its jobs may run in the slots that its user holds, and it changes nothing about those. A merge of a task that holds slots does so.
+	Borrows       bool `protobuf:"varint,4,opt,name=borrows,proto3" json:"borrows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1179,13 @@ func (x *Warm) GetHoldS() float64 {
 		return x.HoldS
 	}
 	return 0
+}
+
+func (x *Warm) GetBorrows() bool {
+	if x != nil {
+		return x.Borrows
+	}
+	return false
 }
 
 // Claims is the signed content of every token.
@@ -1850,12 +1859,13 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04warm\x18\xc2\r \x01(\v2\r.tess.v1.WarmR\x04warm\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
 	"\x04Warm\x12\x18\n" +
 	"\astarter\x18\x01 \x03(\tR\astarter\x12\x1d\n" +
 	"\n" +
 	"hold_slots\x18\x02 \x01(\rR\tholdSlots\x12\x15\n" +
-	"\x06hold_s\x18\x03 \x01(\x01R\x05holdS\"\xa2\a\n" +
+	"\x06hold_s\x18\x03 \x01(\x01R\x05holdS\x12\x18\n" +
+	"\aborrows\x18\x04 \x01(\bR\aborrows\"\xa2\a\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

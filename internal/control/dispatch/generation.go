@@ -97,7 +97,7 @@ func (g *generation) taskSpec(t *queue.Task) schedule.Task {
 	if spec.Preview = t.Preview; t.AutoSave {
 		spec.Saving.Images, spec.Saving.Every = true, cmp.Or(t.SaveEveryS, api.MostImageLeases*g.lease())
 	}
-	spec.HoldSlots, spec.HoldS = int(t.Warm.GetHoldSlots()), t.Warm.GetHoldS()
+	spec.HoldSlots, spec.HoldS, spec.Borrows = int(t.Warm.GetHoldSlots()), t.Warm.GetHoldS(), t.Warm.GetBorrows()
 	if t.StreamsFiles {
 		spec.StreamsOn = api.FuseTag
 	}

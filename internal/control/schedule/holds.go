@@ -12,6 +12,7 @@ import (
 // charged as if a job ran there, and that task's jobs get it before any board is searched. It goes back when it has been idle for
 // the time asked, when a later task asks for less, and at the latest longestHold after the user last won it in their turn.
 // For their first keptTime a full pool's jobs are neither offered to other slots nor cut for them, since those would start cold.
+// A merge of such a task borrows held slots too, and wins none.
 // So a hold takes no more from others than a job of that length would. Only the leader's memory has it.
 
 const (
@@ -50,16 +51,16 @@ type holds struct {
 
 // openHolds takes the terms of a task that has been opened.
 func (s *Scheduler) openHolds(t *state.Task) {
-	if t.HoldSlots == 0 {
+	h := s.holds.byUser[t.Owner]
+	if t.HoldSlots == 0 && (h == nil || !t.Borrows) {
 		return
 	}
-	h := s.holds.byUser[t.Owner]
 	if h == nil {
 		h = &holder{user: t.Owner, busy: map[*state.Run]float64{}}
 		s.holds.byUser[t.Owner], s.holds.holders = h, append(s.holds.holders, h)
 		t.Owner.Pilots++ // so that the user is not forgotten
 	}
-	if h.tasks = append(h.tasks, &heldTask{Task: t, cutFrom: map[*state.Job]uint32{}}); t.ID >= h.terms.ID {
+	if h.tasks = append(h.tasks, &heldTask{Task: t, cutFrom: map[*state.Job]uint32{}}); t.HoldSlots > 0 && t.ID >= h.terms.ID {
 		h.terms, s.holds.due = t.Task, s.state.Now
 	}
 }
@@ -67,7 +68,9 @@ func (s *Scheduler) openHolds(t *state.Task) {
 // holdAfter holds the slot that v has just left, if its user may.
 func (s *Scheduler) holdAfter(v *state.Run) {
 	h, p := s.holds.byUser[v.Job.Task.Owner], v.Pilot
-	if h == nil || v.Job.Task.HoldSlots == 0 {
+	if h == nil {
+		return
+	} else if _, borrowed := h.busy[v]; !borrowed && v.Job.Task.HoldSlots == 0 {
 		return
 	}
 	left := hold{p, v.Job, cmp.Or(h.busy[v], v.Started), s.state.Now}

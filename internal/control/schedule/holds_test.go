@@ -60,6 +60,18 @@ func TestAPoolsJobIsCutOverItsHeldSlotsAheadOfAnyQueue(t *testing.T) {
 	g.audit()
 }
 
+func TestAMergeBorrowsAHeldSlotAndLeavesTheTermsAlone(t *testing.T) {
+	g, pilot, _ := heldRig(t)
+	merge := g.submit(Task{User: "u", Borrows: true}, Job{})
+	g.expect([2]uint64{merge, pilot})
+	g.End(g.running[len(g.running)-1].ID, &Usage{Computed: 1})
+	g.CloseTask(merge)
+	g.expect()
+	next := g.submit(pooled("u", 2, 100), many(2, Job{})...)
+	g.expect([2]uint64{next, pilot}, [2]uint64{next, pilot})
+	g.audit()
+}
+
 func TestALaterTaskGivesHeldSlotsBack(t *testing.T) {
 	g, pilot, other := heldRig(t)
 	g.submit(pooled("u", 1, 0), Job{Needs: Needs{Tags: []string{"absent"}}})

@@ -58,6 +58,9 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	}
 	name := path.Base(req.GetOutput())
 	program := &api.Program{Outputs: []string{name}, Result: name}
+	if warm := source.GetProgram().GetWarm(); warm.GetHoldSlots() > 0 || warm.GetBorrows() {
+		program.Warm = &api.Warm{Borrows: true} // or it might wait for the very slots that are held
+	}
 	if req.GetImage() == nil {
 		program.ImagePath = source.GetProgram().GetImagePath()
 	}

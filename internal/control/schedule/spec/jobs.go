@@ -38,6 +38,7 @@ type Task struct {
 	Submitted   float64
 	HoldSlots   int // how many of the slots that its jobs leave are held for its user, each for HoldS
 	HoldS       float64
+	Borrows     bool  // its jobs may run in the slots that its user holds
 	Software    int64 // the bytes that its jobs on one machine share: software, an image and sent files
 }
 
