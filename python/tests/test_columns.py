@@ -38,6 +38,15 @@ def passes_on(events):
     return events
 
 
+def registered(_cut):
+    return lambda fn: fn
+
+
+@registered(lambda events: events.a > 1)
+def decorated(events):
+    return events.fields
+
+
 SURE = [
     (selects, "abcde"),
     (functools.partial(helper, 0), "c"),
@@ -48,7 +57,9 @@ DOUBTFUL = [
     by_variable,
     by_frame,
     passes_on,
+    decorated,
     len,
+    lambda events: len(events[ak.Array([[1]]) > 0]),
     lambda events: passes_on(events).a,
     lambda events: events.fields,
     lambda events: events.a if "a" in ak.fields(events) else 0,

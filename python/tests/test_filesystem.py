@@ -61,6 +61,7 @@ def test_an_open_file_keeps_its_version_and_a_new_one_gets_the_newest(grid, tmp_
         == b"bytes"
     )
     assert fsspec.filesystem("tess").cat_file(f"changing/{name}") == b"new words"
+    assert fsspec.filesystem("tess").ukey(f"changing/{name}") != old.ukey(f"changing/{name}")
     assert fsspec.filesystem("tess").cat_file(f"changing@1/{name}") == b"old bytes"
 
 
@@ -82,6 +83,11 @@ def test_another_users_upload_is_not_shown(grid, tmp_path, monkeypatch):
     assert fs.cat_file("broken/broken/b.root") == b"not ROOT"
     with pytest.raises((FileNotFoundError, tess.Error), match="secret"):
         fs.cat_file("secret/x")
+
+
+def test_a_mistyped_region_is_not_taken_for_an_absent_file(grid):
+    with pytest.raises(tess.Error, match="no region"):
+        fsspec.filesystem("tess", region="nowhere").exists("broken/broken/b.root")
 
 
 def test_a_failure_is_never_taken_for_an_absent_file(monkeypatch, tmp_path):

@@ -12,6 +12,7 @@ from pathlib import Path
 import awkward as ak
 import numpy as np
 import pytest
+import uproot
 from conftest import count
 
 import tess
@@ -106,6 +107,21 @@ def test_a_shelf_gives_nothing_that_is_damaged_or_incomplete(monkeypatch):
     for at in (0, 5, 50, 5000):
         os.pwrite(Shelf.file.fileno(), whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :], 0)
         assert Shelf.open().get("k", 0, 10) is None
+
+
+def test_nothing_is_kept_where_the_users_model_decodes_a_class(monkeypatch):
+    monkeypatch.setattr(Shelf, "file", None)
+    monkeypatch.setattr(Shelf, "room", 0)
+    Shelf.provide(20_000)
+    assert Shelf.open()
+    monkeypatch.setitem(uproot.classes, "Hit", type("Model_Hit", (uproot.Model,), {}))
+    assert Shelf.open() is None
+
+
+def test_a_merge_does_not_wait_for_the_slots_that_its_pool_holds(own_grid):
+    with tess.Pool(slots=4, idle="1h") as pool:
+        tess.wait(1)
+        assert pool.map(len, "tree", files_per_job=1, reduce=lambda a, b: a + b).result(60) == 3800
 
 
 def test_a_dead_session_holds_its_slots_only_for_the_idle_time(own_grid):

@@ -167,3 +167,13 @@ def test_a_shells_operator_is_refused_unless_it_is_quoted():
         with pytest.raises(tess.UsageError, match="no shell runs"):
             tess.submit(command)
     tess.submit("""test 'a && b' \\\n != "pt>\\"20" -a x != \\;""").wait()
+
+
+def test_a_name_of_digits_is_no_tasks_number():
+    first = tess.submit("true", count=1, estimate="1s")
+    with pytest.raises(tess.UsageError, match="named"):
+        tess.tasks(str(first.id))
+    named, _ = (tess.submit("true", count=1, estimate="1s", name=f"{first.id}{end}") for end in ("", "0"))
+    assert tess.tasks(str(first.id)) == [named]
+    with pytest.raises(tess.UsageError, match="empty"):
+        tess.tasks(state=[])

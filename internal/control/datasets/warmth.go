@@ -50,7 +50,7 @@ func (w *Warmth) Total(ctx context.Context) map[string]int64 {
 // PickRegion checks a region's name, or chooses one that has a cache.
 func PickRegion(directory *api.Directory, region string) (string, error) {
 	if region != "" && directory.Region(region) == nil {
-		return "", record.Refuse(record.ErrNotFound, "there is no region %q: see `tess grid`", region)
+		return "", record.Refuse(record.ErrInvalid, "there is no region %q: see `tess grid`", region)
 	}
 	caches := directory.Servers(api.Role_ROLE_CACHE, region)
 	if len(caches) == 0 {

@@ -2,6 +2,7 @@
 
 Its events, and selections of them, may only be asked for a column by name, counted with len, cut by a comparison, given
 another name, or passed to a function of which the same holds. So no code can tell that the other columns are missing.
+A cut by a jagged mask fails on a flat column, and may pass without. So the reader sees to it that there is one.
 """
 
 import ast
@@ -12,6 +13,7 @@ from types import CodeType, FunctionType
 
 import awkward
 
+_CUT = ""  # stands among the names for a cut, which has nothing to fail on if there is no column
 _REFLECTION = {"locals", "vars", "eval", "exec", "_getframe", "currentframe", "evaluate", "breakpoint"}
 
 
@@ -23,9 +25,10 @@ def used_by(fn: object) -> tuple[str, ...] | None:
     """Return the names that a function may ask its first argument for, or None if that may be any."""
     fn, place = (fn.func, len(fn.args)) if type(fn) is functools.partial else (fn, 0)
     try:
-        return tuple(sorted(set(_asked(fn, place, depth=8))))
+        names = set(_asked(fn, place, depth=8))
     except (_Doubt, SyntaxError, ValueError):
         return None
+    return None if names == {_CUT} else tuple(sorted(names - {_CUT}))
 
 
 def _codes(code: CodeType) -> Iterator[CodeType]:
@@ -45,7 +48,9 @@ def _definition(code: CodeType) -> ast.FunctionDef | ast.Lambda:
     nodes = [
         n for n in ast.walk(tree) if isinstance(n, ast.FunctionDef | ast.Lambda) and n.lineno == code.co_firstlineno
     ]
-    if len(nodes) != 1 or not _REFLECTION.isdisjoint(name for c in _codes(code) for name in c.co_names):
+    if [getattr(node, "name", "<lambda>") for node in nodes] != [code.co_name]:  # a decorator's line may have a lambda
+        raise _Doubt
+    if not _REFLECTION.isdisjoint(name for c in _codes(code) for name in c.co_names):
         raise _Doubt
     now = (c for c in _codes(compile(tree, "", "exec", dont_inherit=True)) if c.co_firstlineno == code.co_firstlineno)
     if _words(code) not in map(_words, now):
@@ -92,6 +97,7 @@ def _asked(fn: object, place: int, depth: int) -> Iterator[str]:
                 yield name
             case ast.Subscript(slice=index, ctx=ast.Load()) if is_cut(index) and parent.value is node:
                 events.append(parent)
+                yield _CUT
             case ast.Assign(targets=[ast.Name(id=name)]):
                 events += [] if name in names else named(name, ast.Load)
                 names.add(name)

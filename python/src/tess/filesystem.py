@@ -3,6 +3,7 @@
 fsspec takes any OSError in a listing for an absent file, and goes on. So only an absent file raises one here.
 """
 
+import hashlib
 import http.client
 import io
 import json
@@ -145,6 +146,14 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         else:  # without versions, or a pattern would find each file once for each
             entries = [_folder(name) for name in sorted({d.rpartition("@")[0] for d in json.loads(_ask("datasets"))})]
         return entries if detail else [entry["name"] for entry in entries]
+
+    def ukey(self, path: str) -> str:
+        """Differs between a dataset's versions, so that a cache can tell a new file from an old one of its size."""
+        dataset, _, inner = self.info(path)["name"].partition("/")
+        return hashlib.sha256(ascii((self._version(dataset), inner, self.info(path))).encode()).hexdigest()
+
+    def checksum(self, path: str) -> int:
+        return int(self.ukey(path), 16)
 
     def _type(self, path: str) -> str:
         try:

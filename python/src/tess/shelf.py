@@ -50,6 +50,8 @@ class Shelf:
     def open(cls) -> "Shelf | None":
         """Return the slot's, unless it has none, or the user's code decides how columns are decoded."""
         custom = getattr(sys.modules.get("uproot.interpretation.identify"), "_registered_interpretations", None)
+        models = getattr(sys.modules.get("uproot"), "classes", {}).values()
+        custom = custom or any(model.__module__.partition(".")[0] != "uproot" for model in models)
         return cls(cls.file.fileno()) if cls.file and cls.room and not custom else None
 
     def __init__(self, descriptor: int) -> None:
