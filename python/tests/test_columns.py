@@ -59,7 +59,6 @@ DOUBTFUL = [
     passes_on,
     decorated,
     len,
-    lambda events: len(events[ak.Array([[1]]) > 0]),
     lambda events: passes_on(events).a,
     lambda events: events.fields,
     lambda events: events.a if "a" in ak.fields(events) else 0,
@@ -90,6 +89,20 @@ def first_or_absent(events):
         return tess.Sum(float(ak.sum(events.absent)))
     except AttributeError:
         return tess.Sum(float(ak.sum(events.x0)))
+
+
+def cuts_by_jets(events):
+    try:
+        return tess.Sum(len(events[events.Jet_pt > 100]))
+    except IndexError:
+        return tess.Sum(len(events[ak.any(events.Jet_pt > 100, axis=1)]))
+
+
+def test_a_jagged_cut_of_events_fails_as_it_does_with_all_columns(grid):
+    skim = tess.map(lambda events: events[["Jet_pt", "number"]], "tree", write="skim.parquet")
+    expected = sum(n > 200 and n % 3 > 0 for n in range(3800))
+    for over in ({"dataset": "tree"}, {"input_task": skim, "glob": "skim.parquet"}):
+        assert tess.map(cuts_by_jets, chunk_size=1000, **over).result() == expected
 
 
 def test_a_map_reads_only_the_columns_that_it_uses(grid):

@@ -208,6 +208,17 @@ def test_an_empty_list_of_datasets_is_refused():
         tess.submit("true", dataset=[])
 
 
+@pytest.mark.filterwarnings("ignore:.*cannot save")
+def test_a_map_that_waits_for_its_inputs_is_not_taken_for_one_job(tmp_path):
+    copy = ["sh", "-c", "sleep 2; cp {input} copy.root"]
+    copies = tess.submit(copy, dataset="tree", files_per_job=1, output="copy.root", estimate="2s")
+    over = {"input_task": copies, "glob": "copy.root", "files_per_job": 1}
+    reduced, passed_on = tess.map(len, reduce=lambda a, b: a + b, **over), tess.map(count, **over)
+    final = passed_on.final_id
+    assert reduced.result() == passed_on.result() == len(EVERY)
+    assert len(tess.get(final, tmp_path)["jobs"]) == 1
+
+
 def test_one_jobs_share_is_never_the_result(tmp_path):
     task = tess.map(count, "tree", files_per_job=2)
     assert task.result() == len(EVERY)

@@ -13,7 +13,7 @@ import awkward as ak
 import numpy as np
 import pytest
 import uproot
-from conftest import count
+from conftest import count, running
 
 import tess
 from tess.shelf import Shelf
@@ -73,6 +73,23 @@ def test_a_sent_module_takes_the_place_of_a_package_that_is_already_imported(own
         assert pool.map(count, "tree").result() == 3800
     with tess.Pool(slots=4, send=tmp_path / "uproot.py", check=False) as pool:
         assert pool.submit(lambda: __import__("uproot").mine).result()
+
+
+def test_what_one_map_names_in_imports_does_not_reach_the_next(own_grid):
+    def has_it(_events):
+        return tess.Same("wave" in sys.modules)
+
+    with tess.Pool(slots=4, check=False) as pool:
+        assert [pool.map(has_it, "tree", imports=names).result() for names in ("wave", ())] == [True, False]
+
+
+def test_a_new_grids_map_is_not_joined_by_the_old_ones_merge(tmp_path, archive):
+    for name in ("old", "new"):
+        with running(tmp_path / name, archive):
+            task = tess.map(len, "tree", files_per_job=1, reduce=lambda a, b: a + b)
+            if name == "new":  # which gets the number that the merge had
+                tess.map(count, "wide").wait()
+            assert task.result(check=False) == 3800
 
 
 @pytest.mark.parametrize("dataset", ["tree", "rntuple"])

@@ -2,7 +2,7 @@
 
 Its events, and selections of them, may only be asked for a column by name, counted with len, cut by a comparison, given
 another name, or passed to a function of which the same holds. So no code can tell that the other columns are missing.
-A cut by a jagged mask fails on a flat column, and may pass without. So the reader sees to it that there is one.
+A cut by a jagged mask fails on a flat column, and may pass without. So a function that cuts always gets one.
 """
 
 import ast
@@ -13,7 +13,7 @@ from types import CodeType, FunctionType
 
 import awkward
 
-_CUT = ""  # stands among the names for a cut, which has nothing to fail on if there is no column
+_CUT = ""  # stands among the names for a cut
 _REFLECTION = {"locals", "vars", "eval", "exec", "_getframe", "currentframe", "evaluate", "breakpoint"}
 
 
@@ -23,12 +23,20 @@ class _Doubt(Exception):
 
 def used_by(fn: object) -> tuple[str, ...] | None:
     """Return the names that a function may ask its first argument for, or None if that may be any."""
+    return None if (names := _uses(fn)) is None else tuple(sorted(names - {_CUT}))
+
+
+def cuts(fn: object) -> bool:
+    """Return whether a function whose columns are known selects among its events."""
+    return _CUT in (_uses(fn) or ())
+
+
+def _uses(fn: object) -> set[str] | None:
     fn, place = (fn.func, len(fn.args)) if type(fn) is functools.partial else (fn, 0)
     try:
-        names = set(_asked(fn, place, depth=8))
+        return set(_asked(fn, place, depth=8))
     except (_Doubt, SyntaxError, ValueError):
         return None
-    return None if names == {_CUT} else tuple(sorted(names - {_CUT}))
 
 
 def _codes(code: CodeType) -> Iterator[CodeType]:

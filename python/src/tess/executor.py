@@ -89,9 +89,9 @@ class _Waiting(NamedTuple):
 class _Batch(Background):
     """Gathers calls, submits them as one task, and settles their futures."""
 
-    def __init__(self, python: str, files: Snapshot | None, options: list[str], prelude: bytes) -> None:
+    def __init__(self, starter: list[str], files: Snapshot | None, options: list[str], prelude: bytes) -> None:
         super().__init__(name="tess.Executor")
-        self._python, self._files, self._options, self._prelude = python, files, options, prelude
+        self._starter, self._files, self._options, self._prelude = starter, files, options, prelude
         self._adding, self._is_open, self._added = threading.Lock(), True, time.monotonic()
         self._members: dict[int, bytes] = {}
         self.waiting: dict[int, _Waiting] = {}
@@ -146,13 +146,14 @@ class _Batch(Background):
         members |= parcel.imports((n for c in calls for n in c.wanted), (n for c in calls for n in c.barred))
         (folder / parcel.NAME).write_bytes(parcel.application(members | {"prelude": self._prelude}))
         task: dict[str, object] = {"count": len(numbers)}
-        command, send = [self._python, parcel.NAME, "call", "{job}", RESULT], self._files.paths if self._files else []
+        command = [self._starter[0], parcel.NAME, "call", "{job}", RESULT]
+        send = self._files.paths if self._files else []
         if self.waiting[numbers[0]].inputs:
             task = {"jobs": [{"inputs": list(self.waiting[number].inputs)} for number in numbers]}
             command.append("{inputs}")
         (file := folder / "task.yaml").write_text(json.dumps(task | {"command": command}, ensure_ascii=False), "utf-8")
         ours = {"file": file, "send": [folder / parcel.NAME, *send], "output": RESULT, "no_hold": True}
-        ours["starter"] = parcel.starter(self._python)
+        ours["starter"] = self._starter
         has_length = any(
             option.startswith(("--time=", "--estimate=")) for option in self._options
         )  # or it always warns
@@ -223,7 +224,8 @@ class Executor(concurrent.futures.Executor):
         if refused := sorted(needs.keys() - (Holding.__optional_keys__ - {"key", "deliver", "drop_copies"})):
             raise UsageError(f"an Executor does not take {', '.join(refused)}")
         self._send = list(map(os.path.abspath, parcel.paths(needs.pop("send", []))))
-        self._python, self._env = parcel.interpreter(python, software, needs), needs.get("env") or {}
+        self._starter = parcel.starter(parcel.interpreter(python, software, needs), imports)
+        self._env = needs.get("env") or {}
         self._options = list(flags({"name": "calls from Python", **needs, "software": software} | parcel.traced(needs)))
         self._imports = {"numpy.random", *parcel.paths(imports)} if "numpy" in sys.modules else {*parcel.paths(imports)}
         self._check = checking.seconds_of(check) and check
@@ -265,7 +267,7 @@ class Executor(concurrent.futures.Executor):
                 self._functions[code].caller.leave_fork(work, members | {"prelude": self._prelude}, self._check)
             waiting.future.function = self._functions.get(code)
             if not self._batches or not self._batches[-1].add(sent.data, waiting, self._files):
-                batch = _Batch(self._python, self._files, self._options, self._prelude)
+                batch = _Batch(self._starter, self._files, self._options, self._prelude)
                 batch.add(sent.data, waiting, self._files)
                 batch.start()
                 self._batches = [*(old for old in self._batches if old.is_alive()), batch]

@@ -7,7 +7,7 @@ import time
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast
@@ -37,10 +37,16 @@ MOST_COLUMN_BYTES = 64 << 10
 _classes: dict[int, dict[str, type]] = {}
 _callers: dict[int, checking.Caller] = {}
 _gleanings: dict[int, Gleanings] = {}
-_needs: dict[int, Needs] = {}  # of its merge
-_merges: dict[int, int] = {}
-_few: set[int] = set()  # those whose jobs' results this session joins
-_records: dict[int, str] = {}  # the output that has a job's result
+
+
+@dataclass
+class _Joining:
+    """How a map's jobs become one result. It is not kept by the task's number, which a new grid gives out again."""
+
+    record: str = ""  # the output that has a job's result
+    by_rules: bool = False  # whether it is known to have no reduce=, so that a session can join them
+    needs: Needs = field(default_factory=Needs)  # of its merge
+    task: int | None = None  # that has the joined result
 
 
 class Partial(NamedTuple, Generic[T]):
@@ -62,26 +68,29 @@ class MapTask(Task, Generic[T]):
 
     reduce_id: int | None = None
     """That task, for a map that is delivered or is of release 0.8."""
+    _joining: _Joining = field(default_factory=_Joining, compare=False, repr=False, kw_only=True)
 
     @property
     def last_id(self) -> int:
-        return self.reduce_id or _merges.get(self.id, self.id)
+        return self.reduce_id or self._joining.task or self.id
 
     @property
     def _record(self) -> str:
-        if self.id not in _records:
+        if not self._joining.record:
             outputs = json.loads(run("show", "--json", str(self.id)))["spec"]["program"].get("outputs", [])
-            _records[self.id] = skims.RECORD if skims.RECORD in outputs else RESULT
-        return _records[self.id]
+            self._joining.record = skims.RECORD if skims.RECORD in outputs else RESULT
+        return self._joining.record
 
     @property
     def final_id(self) -> int:
-        if not self.reduce_id and self.id not in _merges and self._record == RESULT:  # a skim's files stay apart
-            jobs = [job for job in self.jobs() if not job.get("intermediate")]
+        joining = self._joining
+        if not self.reduce_id and not joining.task and self._record == RESULT:  # a skim's files stay apart
+            is_split = self.status()["state"] == "done"  # while it waits for another task, one job stands for all
+            jobs = [job for job in self.jobs() if not job.get("intermediate")] if is_split else []
             if jobs and len(set(_names(jobs))) == len(jobs):
-                _merges[self.id] = self.id
+                joining.task = self.id
             elif join := json.loads(run("show", "--json", str(self.id)))["spec"]["program"]["merge"]:
-                _merges[self.id] = merge(self.id, join, output=RESULT, **_needs.get(self.id, {})).id
+                joining.task = merge(self.id, join, output=RESULT, **joining.needs).id
         return self.last_id
 
     def _ready_id(self) -> int:
@@ -166,7 +175,8 @@ class MapTask(Task, Generic[T]):
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
         start = time.monotonic()
         self._wait(timeout, progress, None)  # get gives the warnings
-        if self.id not in _few and self.last_id != self.final_id:  # which has just submitted the merge
+        joins_here = self._joining.by_rules and self.status()["total"] <= MOST_JOINED
+        if not joins_here and self.last_id != self.final_id:  # which has just submitted the merge
             self._wait(_left(timeout, start), False, None)
         joined: dict[str, joins.Part] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
@@ -178,7 +188,7 @@ class MapTask(Task, Generic[T]):
                 if not (path := Path(folder, str(job["job"]), self._record)).exists():
                     continue
                 for part in parts(path, classes, evidence):
-                    if name in joined and self.id not in _few and self._record == RESULT:
+                    if name in joined and not joins_here and self._record == RESULT:
                         raise Error(f"each job of task {self.last_id} has only its share: use MapTask({self.id})")
                     try:
                         joined[name] = joins.join(joined[name], part) if name in joined else part
@@ -304,9 +314,9 @@ def map(
     reading = parcel.Reading(tree, names, chunk_size, starts_small, some, friends)
     if names is None and not friends:
         with suppress(ImportError):  # a session may do without awkward
-            from tess.columns import used_by
+            from tess.columns import cuts, used_by
 
-            reading = reading._replace(used=used_by(fn))
+            reading = reading._replace(used=used_by(fn), cuts=cuts(fn))
     work = parcel.Work(fn, setup, is_checked, reading, reduce, chunk.is_wanted(fn), writes=write or "")
     record = skims.RECORD if write else RESULT
     if not work.takes_chunk and (options.get("each") or options.get("with_")):
@@ -337,7 +347,7 @@ def map(
     wanted, barred = parcel.early(sent, repeatable)
     members |= parcel.imports([*wanted, *parcel.FOR_MAPS, *parcel.paths(imports)], barred)
     members |= {skims.MEMBER: tree.partition(";")[0].strip("/").encode()} if write else {}
-    given["starter"] = None if sent.plan.environment else parcel.starter(python)
+    given["starter"] = None if sent.plan.environment else parcel.starter(python, imports)
     if setup:  # only now, since a job runs it on what was sent
         setup()
     caller = checking.Caller(sent, options.get("env") or {}, bool(options.get("with_")))
@@ -350,13 +360,10 @@ def map(
     if is_checked:
         caller.leave_fork(work, members, check)
     _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, record, reduce)
-    _records[task.id] = record
     for old in [known for known in _callers.copy().values() if known.fork][:-MOST_FORKS]:
         old.release()
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery
-    _needs[task.id] = cast(Needs, needs | {"key": options["key"] + " reduce"} if "key" in options else needs)
-    if delivery["deliver"]:
-        return MapTask(task.id, merge(task, join, output=RESULT, **_needs[task.id]).id)
-    if 0 < task.status()["total"] <= (1 if reduce else MOST_JOINED):
-        _few.add(task.id)
-    return MapTask(task.id)
+    needs |= {"key": options["key"] + " reduce"} if "key" in options else {}
+    joining = _Joining(record, reduce is None, cast(Needs, needs))
+    merged = merge(task, join, output=RESULT, **joining.needs).id if delivery["deliver"] else None
+    return MapTask(task.id, merged, _joining=joining)

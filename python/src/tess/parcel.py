@@ -60,6 +60,7 @@ class Reading(NamedTuple):
     optional: tuple[str, ...] = ()  # columns that a file may lack
     friends: tuple[str, ...] = ()
     used: tuple[str, ...] | None = None  # with no columns: all the names that the function can ask for
+    cuts: bool = False  # whether it then needs a flat column too, as columns.py explains
 
 
 class Given(NamedTuple):
@@ -129,9 +130,12 @@ def interpreter(python: str | None, software: str | None, options: Mapping[str, 
     return os.path.abspath(sys.executable)
 
 
-def starter(python: str) -> list[str]:
-    """Return the command of a process that forks jobs. It serves other tasks too, if they have the same package."""
-    return [python, NAME, "start", _package()[1]]
+def starter(python: str, imports: str | Sequence[str]) -> list[str]:
+    """Return the command of a process that forks jobs. It serves other tasks too, if they have the same package.
+
+    They must also name the same `imports`, since those may change other packages.
+    """
+    return [python, NAME, "start", _package()[1], *sorted(set(paths(imports)))]
 
 
 def imports(wanted: Iterable[str], barred: Iterable[str]) -> dict[str, bytes]:

@@ -108,6 +108,12 @@ class Table:
     def keys(self, filter_name: str | Sequence[str] = "*") -> list[str]:
         return list(dict.fromkeys(self._leaves[leaf][0] for leaf in self._select(filter_name)))
 
+    def is_flat(self, name: str) -> bool:
+        """Return whether a column has one number for each event."""
+        paths = self._parquet.reader.column_paths
+        leaf = self._parquet.schema.column(paths.index([name])) if [name] in paths else None
+        return leaf is not None and not leaf.max_repetition_level and "BYTE_ARRAY" not in leaf.physical_type
+
     def _select(self, patterns: str | Sequence[str]) -> list[int]:
         patterns = [patterns] if isinstance(patterns, str) else patterns
         fits = re.compile(

@@ -56,7 +56,8 @@ class Pool:
             wanted = parcel.imports([*parcel.FOR_MAPS, *parcel.paths(imports)], ())
             Path(folder, parcel.NAME).write_bytes(parcel.application(wanted))
             given = {"count": slots, "send": Path(folder, parcel.NAME), "software": software, **parcel.traced(needs)}
-            self._submit("pool opens", given | {"starter": parcel.starter(python)}, python, parcel.NAME, "ready")
+            given["starter"] = parcel.starter(python, imports)
+            self._submit("pool opens", given, python, parcel.NAME, "ready")
 
     def _submit(self, name: str, given: dict[str, Any], *command: str) -> None:
         chore = {"name": name, "estimate": "1s", "keep": "1d", "discard_files": True}

@@ -21,6 +21,12 @@ def _sample(events: Any) -> list[bytes]:
     return [part[:: len(part) // 256 + 1].tobytes() for part in awkward.to_buffers(events)[2].values()]
 
 
+def _is_flat(branch: Any) -> bool:
+    """Return whether a branch has one number for each event."""
+    kind = branch.interpretation
+    return type(kind).__name__ == "AsDtype" and kind.to_dtype.kind in "biuf" and not branch.branches
+
+
 class Events:
     """A file's events, with a field for each friend. The column x of the friend f is asked for as f.x."""
 
@@ -178,7 +184,8 @@ class Reader:
             self._facts = self._look()
         else:
             with self._source(url) as source:
-                self._key = repr((source.tag, name, self._reading.columns, self._reading.optional, self._reading.used))
+                reading = self._reading
+                self._key = repr((source.tag, name, reading.columns, reading.optional, reading.used, reading.cuts))
             if not (found := self._shelf.get(key := (self._key, self._reading.chunk_size), 0, 1)):
                 self._shelf.put(key, 0, 1, (found := [(self._look(), 0, 1)])[0][0])
             self._facts = found[0][0]
@@ -189,14 +196,8 @@ class Reader:
         present = [c for c in reading.optional if c in tree or tree.keys(filter_name=c)]
         if reading.columns is not None:
             chosen = {"filter_name": [self._filter(column) for column in (*reading.columns, *present)]}
-        elif reading.used is not None and tree.classname == "Parquet":
-            chosen = {"filter_name": [name for name in reading.used if name in tree]}
-        elif reading.used is not None and tree.classname not in _BY_FIELD:
-            branches = [branch for branch in tree.itervalues() if branch.name in reading.used]
-            if all(
-                branch.top_level and not branch.branches for branch in branches
-            ):  # or a field may be made of several
-                chosen = {"filter_name": [glob.escape(branch.name) for branch in branches]}
+        elif reading.used is not None and (names := self._used(reading.used)) is not None:
+            chosen = {"filter_name": names}
 
         def entries(size: int | str) -> int:
             measured = chosen if chosen.get("filter_name") else {}
@@ -204,6 +205,25 @@ class Reader:
 
         is_measured = self._starts_small or self._shelf
         return _Facts(chosen, present, entries(reading.chunk_size), entries(_FIRST_CHUNK) if is_measured else 0)
+
+    def _used(self, used: tuple[str, ...]) -> list[str] | None:
+        """Return what selects the columns that the function's source names, or None if it must have them all."""
+        tree = self._tree
+        if tree.classname == "ROOT::RNTuple":
+            return None
+        if is_parquet := tree.classname == "Parquet":
+            names, is_flat = [name for name in used if name in tree], tree.is_flat
+        else:
+            branches = [branch for branch in tree.itervalues() if branch.name in used]
+            if not all(branch.top_level and not branch.branches for branch in branches):
+                return None  # a field may be made of several
+            names, is_flat = [branch.name for branch in branches], lambda name: _is_flat(tree[name])
+        if self._reading.cuts and not any(map(is_flat, names)):
+            others = tree.keys() if is_parquet else (branch.name for branch in tree.branches)
+            if (flat := next(filter(is_flat, others), None)) is None:
+                return None
+            names.append(flat)
+        return names if is_parquet else list(map(glob.escape, names))
 
     def _filter(self, column: str) -> str:
         """Return what selects a column, or fail if that would give the function no field."""
