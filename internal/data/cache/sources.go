@@ -352,6 +352,9 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	// A new connection's handshakes are no part of the round trip.
 	ctx := httptrace.WithClientTrace(c.life, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
 	f.Heard = func(state content.State) {
+		if !parked {
+			c.link.noteReply(server.GetName(), reply{capped, asked.Sub(admitted) - capped, time.Since(asked), reached, state != content.Ready})
+		}
 		switch {
 		case state != content.Ready: // the server is waiting for its archive, or its own disk
 			parked = true
@@ -359,8 +362,6 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 			c.link.park(&r.ticket, true)
 		case parked:
 			c.link.park(&r.ticket, false)
-		default:
-			c.link.noteReply(server.GetName(), reply{capped, asked.Sub(admitted) - capped, time.Since(asked), reached})
 		}
 	}
 	f = r.rest(f, server)

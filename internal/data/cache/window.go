@@ -86,6 +86,7 @@ type reply struct {
 	readying  time.Duration // the rest of the time until it was asked for: to hear from the cap's keeper, and to connect
 	roundTrip time.Duration
 	reached   time.Time // the server, by that one's clock; zero if it did not say
+	beat      bool      // they were a heartbeat, so the server has held the request for a while
 }
 
 // queued returns the part of a reply's round trip that was spent in queues after its request had reached the server.
@@ -321,12 +322,17 @@ func (l *link) noteReply(server string, p reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r, known := l.routes[server]
-	if !known || p.roundTrip < r.least {
+	if p.beat && !known {
+		return
+	} else if !known || p.roundTrip < r.least {
 		r.least = min(p.roundTrip, maxRoundTrip)
 	}
 	queued := r.queued(p)
 	l.waits.replied(p, r.least, queued)
 	l.lag += (min(p.readying+p.roundTrip-r.least-queued, maxLag) - l.lag) / lagOver
+	if p.beat { // it says nothing of the link, but while a server is the limit these are all that keeps the lag true
+		return
+	}
 	r.heard, l.delay = time.Now(), min(p.roundTrip, l.delay+p.roundTrip/delayRise, maxDelay)
 	l.routes[server], l.roundTrip = r, 0
 	for _, other := range l.routes {

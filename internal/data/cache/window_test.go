@@ -272,3 +272,22 @@ func TestTheWindowCoversRequestsThatAreSlowToGetOutWhateverTheClocksDo(t *testin
 		}
 	})
 }
+
+func TestHeartbeatsKeepTheLagTrue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const route, held = 10 * time.Millisecond, 100 * time.Millisecond
+		l := newLink()
+		answer := func(times int, lag, held time.Duration) {
+			for range times {
+				l.noteReply("origin", reply{roundTrip: lag + route + held, reached: time.Now().Add(-route/2 - held), beat: held > 0})
+			}
+		}
+		answer(1, 0, held)
+		answer(1, 0, 0)
+		answer(100, time.Second, 0)
+		lagging := l.longestRoundTrip()
+		if answer(200, 0, held); lagging < time.Second || l.longestRoundTrip() > route+time.Millisecond {
+			t.Errorf("the round trip was %v while requests lagged, and %v once only the server was slow", lagging, l.longestRoundTrip())
+		}
+	})
+}
