@@ -23,11 +23,13 @@ func TestAJobWaitsForAThinWayOutOnlyWhileLinksAreTheLimit(t *testing.T) {
 }
 
 func TestOutputsAreCommittedOnARegionsStoresRatherThanBehindAThinLink(t *testing.T) {
-	u := newUplinks(t, Config{Links: map[string]float64{"stores": 1e6, "thin": 2e5}}, map[string]float64{"stores": 1e9, "thin": 2e5}, "stores", "thin")
-	u.SetKeeps("stores", true, true)
-	task := u.write(Task{User: "u"}, 640, 4e5)
-	if u.play(1000); u.ended[task] > 85 {
-		t.Errorf("it took %.0f s, and the region with stores needs 80 alone", u.ended[task])
+	for _, thin := range []float64{2e5, 8e5} {
+		u := newUplinks(t, Config{Links: map[string]float64{"stores": 1e6, "thin": thin}}, map[string]float64{"stores": 1e9, "thin": thin}, "stores", "thin")
+		u.SetKeeps("stores", true, true)
+		task := u.write(Task{User: "u"}, 640, 4e5)
+		if u.play(1000); u.ended[task] > 85 {
+			t.Errorf("beside a link of %g it took %.0f s, and the region with stores needs 80 alone", thin, u.ended[task])
+		}
 	}
 }
 

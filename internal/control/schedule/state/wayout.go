@@ -112,37 +112,38 @@ func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 	if !j.choked && slices.Max(s.drains) <= s.grace()/2 {
 		return false
 	}
-	sent, committed := s.elsewhere(j)
 	j.choked = false
-	for i, drain := range s.drains {
-		r, late, soonest := s.Regions[i], (s.Remaining()-float64(j.Length))/2, sent
-		if !r.Keeps { // it would be lost with its machine
-			late, soonest = min(late, s.Length), committed
+	for _, keeps := range []bool{false, true} { // so that no region leaves j to one that has left it
+		late, soonest := (s.Remaining()-float64(j.Length))/2, s.elsewhere(j, keeps)
+		if !keeps { // it would be lost with its machine
+			late = min(late, s.Length)
 		}
-		// The other region may never get its inputs, so one that has waited long takes a way out that stands idle.
-		choked := drain > max(late, s.grace()/2, 1.5*soonest, 2*slowUpload) && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(r).wait() > drain/2)
-		changed, j.Spots[i].Choked, j.choked = changed || j.Spots[i].Choked != choked, choked, j.choked || choked
+		for i, r := range s.Regions {
+			if drain := s.drains[i]; r.Keeps == keeps {
+				// The other region may never get its inputs, so one that has waited long takes a way out that stands idle.
+				choked := drain > max(late, s.grace()/2, 1.5*soonest, 2*slowUpload) && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(r).wait() > drain/2)
+				changed, j.Spots[i].Choked, j.choked = changed || j.Spots[i].Choked != choked, choked, j.choked || choked
+			}
+		}
 	}
 	return changed
 }
 
-// elsewhere is how soon the best region could fetch j's inputs and send its output, and how soon one could commit that.
+// elsewhere is how soon the best region could fetch j's inputs, and commit its output or, if that is to be sent, send it.
 // All the jobs that move look for the same short queue, so none can count on much less than the average.
-func (s *Grid) elsewhere(j *Job) (sent, committed float64) {
+func (s *Grid) elsewhere(j *Job, sent bool) float64 {
 	const luck = 0.8
-	var queued, rate float64
-	sent, committed = Never, Never
+	soonest, queued, rate := Never, 0.0, 0.0
 	for i, r := range s.Regions {
-		if sp := &j.Spots[i]; r.Cores > 0 && (sp.Lack == 0 || !sp.Barred) && s.HasPilotFor(j, r) {
-			fetching := float64(sp.Lack) / r.Rate()
-			sent, queued, rate = min(sent, fetching+s.drains[i]), queued+s.drains[i]*r.Top(), rate+r.Top()
-			if r.Keeps {
-				committed = min(committed, fetching)
-			}
+		sp, drain := &j.Spots[i], s.drains[i]
+		if r.Cores == 0 || sp.Lack > 0 && sp.Barred || sent && !r.Keeps && sp.Choked || !s.HasPilotFor(j, r) {
+			continue
+		} else if r.Keeps && !sent {
+			drain = 0
 		}
+		soonest, queued, rate = min(soonest, float64(sp.Lack)/r.Rate()+drain), queued+drain*r.Top(), rate+r.Top()
 	}
-	sent = max(sent, luck*queued/(rate+1))
-	return sent, min(sent, committed)
+	return max(soonest, luck*queued/(rate+1))
 }
 
 // grace is a typical job's time, or less as the queue nears its end.
