@@ -27,6 +27,7 @@ import (
 //   - Every change to one of an ended task goes through amend, which counts it. A volume that was read before is then refused.
 //     A digest would not do, since members of different releases may have encoded one record differently.
 //   - Those that are known to have a change to come stay in the state, beside their copies. So do removed ones, which are thus found without a volume.
+//   - A task's status needs no volume. What --skip-failed counts is noted in the Volume, or stays in the state.
 //   - Before single jobs are removed, Recall brings their histories back. A removal that lacks one is refused, for its caller to repeat.
 //   - Late news of an archived job changes nothing. A report is stale, and a handout is in no stock, so neither leads to a tombstone.
 //
@@ -115,6 +116,9 @@ func NextVolume(r pebble.Reader, task uint64, volumeSize int) (*ArchiveJobs, *Jo
 		return size < volumeSize, err
 	})
 	records.Plans = records.Plans[:min(records.page(volume.End-1)+1, len(records.Plans))]
+	if err == nil && len(records.Histories)+len(records.Plans) > 0 {
+		err = v.noteSteps(volume)
+	}
 	return c, records, err
 }
 
@@ -124,7 +128,7 @@ func (v *View) stays(job uint32, history []byte) (bool, error) {
 	if err := proto.Unmarshal(history, h); err != nil {
 		return false, err
 	}
-	if h.GetRemoved() || v.Info.GetDelivery().GetDropCopies() && h.output() != nil && !h.GetDropped() {
+	if h.GetRemoved() || h.GetSkippedTooMany() || v.Info.GetDelivery().GetDropCopies() && h.output() != nil && !h.GetDropped() {
 		return true, nil
 	}
 	return AwaitsSalvage(v.r, v.ID, job)

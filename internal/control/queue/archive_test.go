@@ -91,6 +91,9 @@ func allRead(m *member, r pebble.Reader) (lines []string) {
 		v, err := Read(r, task)
 		m.check(err)
 		say(task, p.GetStoredBytes(), p.GetRemovals())
+		status, err := Status(m.db, task, p) // with no library, as when a command is applied
+		m.check(err)
+		say(encoded(status))
 		m.check(v.Histories(func(job uint32, h *History) error { say(job, encoded(h)); return nil }))
 		m.check(v.Removed(func(job uint32) error { say("removed", job); return nil }))
 		for job := v.Info.GetSpan(); job > 0; job -= min(job, 37) { // against the order that views expect
@@ -345,5 +348,45 @@ func TestWhereArchivedOutputsBelongIsKnownWithoutTheirVolume(t *testing.T) {
 				t.Errorf("with %q and %d jobs archived, job %d belongs in %q (%v)", regions, p.GetArchived(), job, got, noted)
 			}
 		}
+	}
+}
+
+// Commands and chores ask for the states of old tasks, and have no library.
+func TestWhatFailedJobsLeaveOutIsKnownWithoutTheirVolume(t *testing.T) {
+	for _, size := range []int{1, 1 << 20} {
+		m, info := newRuled(t), newInfo("ada", 6)
+		info.MaySkip, info.Spec.Program = 5, &api.Program{Command: []string{"run", "{input}"}}
+		var pager Pager
+		for job, files := range []int{1, 1, 3, 2, 2, 1} {
+			m.check(pager.Add(&Plan{Job: uint32(job), Files: make([]uint64, files), Sizes: make([]int64, files)}))
+		}
+		task := m.do(submitCommand(&Submit{Info: info, Pages: pager.Take(), Seal: &Seal{}})).ID
+		for job := range info.GetSpan() {
+			for attempt := uint32(1); attempt <= 3; attempt++ {
+				id := &api.AttemptID{Task: task, Job: job, Attempt: attempt}
+				report := &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}
+				if job == 2 || job == 4 {
+					report = &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_FAILED, ExitCode: 1}
+				}
+				m.do(batchCommand(0, bindOp(id, uint64(attempt)), &Op{Report: report}))
+			}
+		}
+		waiter := newInfo("ada", 1)
+		waiter.Awaits = []uint64{task}
+		waiting := m.do(submitCommand(&Submit{Info: waiter, Seal: &Seal{}})).ID
+		m.archiveAll(size)
+		p, err := ReadProgress(m.db, task)
+		m.check(err)
+		s, err := Status(m.db, task, p)
+		if m.check(err); s.GetState() != Done || s.GetSkippedSteps() != 5 || p.GetArchived() != 6 {
+			t.Errorf("with %d jobs archived, the status is %v", p.GetArchived(), s)
+		}
+		s.SkippedSteps = 0 // as if the task had failed
+		for percent, want := range map[float64]bool{49: false, 50: true} {
+			if got, err := Tolerates(m.db, &api.TaskSpec{SkipFailedPercent: percent}, s); got != want || err != nil {
+				t.Errorf("a merge that may skip %v%% takes it: %v, %v", percent, got, err)
+			}
+		}
+		m.check(m.do(&Command{Kind: &Command_Sweep{&Sweep{TimesHolds: true, NamesHolds: true, DueHolds: []uint64{waiting}}}}).Err)
 	}
 }

@@ -720,10 +720,12 @@ type Volume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	End           uint32                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Stored        *api.Stored            `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`               // unset if they had none
-	Key           []byte                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`                     // with which the object is sealed
-	Homes         []string               `protobuf:"bytes,5,rep,name=homes,proto3" json:"homes,omitempty"`                 // the regions in which its jobs' objects belong
-	HomeOf        []byte                 `protobuf:"bytes,6,opt,name=home_of,json=homeOf,proto3" json:"home_of,omitempty"` // for each job, the place from 1 in homes of all its objects, or else 0. It is empty if there is only one home.
+	Stored        *api.Stored            `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`                                // unset if they had none
+	Key           []byte                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`                                      // with which the object is sealed
+	Homes         []string               `protobuf:"bytes,5,rep,name=homes,proto3" json:"homes,omitempty"`                                  // the regions in which its jobs' objects belong
+	HomeOf        []byte                 `protobuf:"bytes,6,opt,name=home_of,json=homeOf,proto3" json:"home_of,omitempty"`                  // for each job, the place from 1 in homes of all its objects, or else 0. It is empty if there is only one home.
+	Steps         []uint32               `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`                          // what CountSteps gives for each run of jobs that agree. It is empty if no status can ask.
+	StepsFrom     []uint32               `protobuf:"varint,8,rep,packed,name=steps_from,json=stepsFrom,proto3" json:"steps_from,omitempty"` // the first job of each such run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,20 @@ func (x *Volume) GetHomes() []string {
 func (x *Volume) GetHomeOf() []byte {
 	if x != nil {
 		return x.HomeOf
+	}
+	return nil
+}
+
+func (x *Volume) GetSteps() []uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Volume) GetStepsFrom() []uint32 {
+	if x != nil {
+		return x.StepsFrom
 	}
 	return nil
 }
@@ -6107,14 +6123,17 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
 	"\x06volume\x18\x03 \x01(\v2\x15.tess.queue.v1.VolumeR\x06volume\x12\x18\n" +
 	"\astaying\x18\x04 \x03(\rR\astaying\x12%\n" +
-	"\x0earchived_below\x18\x05 \x01(\x04R\rarchivedBelow\"\x9a\x01\n" +
+	"\x0earchived_below\x18\x05 \x01(\x04R\rarchivedBelow\"\xcf\x01\n" +
 	"\x06Volume\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\x12'\n" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x14\n" +
 	"\x05homes\x18\x05 \x03(\tR\x05homes\x12\x17\n" +
-	"\ahome_of\x18\x06 \x01(\fR\x06homeOf\"o\n" +
+	"\ahome_of\x18\x06 \x01(\fR\x06homeOf\x12\x14\n" +
+	"\x05steps\x18\a \x03(\rR\x05steps\x12\x1d\n" +
+	"\n" +
+	"steps_from\x18\b \x03(\rR\tstepsFrom\"o\n" +
 	"\n" +
 	"JobRecords\x126\n" +
 	"\thistories\x18\x01 \x03(\v2\x18.tess.queue.v1.JobRecordR\thistories\x12)\n" +

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
 )
 
 // A task with --skip-failed has one allowance, which its retries share. The steps that committed jobs left out count
@@ -42,9 +44,43 @@ func stepUnit(program *api.Program) uint32 {
 	return 1
 }
 
+// steps is CountSteps for a job of a chain that has failures. It reads no volume, since commands ask for tasks' states as they are applied.
 func (v *View) steps(job uint32) (uint32, error) {
+	if job < v.Progress.GetArchived() {
+		if steps, noted, err := v.volumes.notedSteps(job); noted || err != nil {
+			return steps, err
+		}
+	}
 	plan, err := v.Plan(job)
 	return CountSteps(v.Info.GetSpec().GetProgram(), plan), err
+}
+
+// noteSteps completes a volume of the task, unless all its jobs have committed, so that it can have neither failures nor retries.
+func (v *View) noteSteps(volume *Volume) error {
+	if v.Progress.GetCommitted() == v.Progress.total() && v.Progress.GetRetryOf() == 0 {
+		return nil
+	}
+	return v.each(volume.GetFirst(), anyPhase, func(job uint32) (bool, error) {
+		if !volume.has(job) {
+			return false, nil
+		}
+		steps, err := v.steps(job)
+		if n := len(volume.Steps); n == 0 || volume.Steps[n-1] != steps {
+			volume.Steps, volume.StepsFrom = append(volume.Steps, steps), append(volume.StepsFrom, job)
+		}
+		return true, err
+	})
+}
+
+func (vs *volumes) notedSteps(job uint32) (steps uint32, noted bool, err error) {
+	if !vs.counted.has(job) {
+		vs.counted, err = volumeOf(vs.r, vs.task, job)
+	}
+	after, _ := slices.BinarySearch(vs.counted.GetStepsFrom(), job+1)
+	if after == 0 {
+		return 0, false, err
+	}
+	return vs.counted.GetSteps()[after-1], true, nil
 }
 
 // lostSteps counts what a failed task leaves out, and reports whether that is within an allowance and leaves any result.
@@ -59,14 +95,13 @@ func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32, own bool) (
 		return 0, false, err
 	}
 	err = chain.Each(0, Failed, func(v *View, job uint32) (bool, error) {
-		j, err := v.Job(job)
-		if err != nil {
-			return false, err
-		}
-		if sum += uint64(CountSteps(v.Info.GetSpec().GetProgram(), j.Plan)); own && j.History.GetSkippedTooMany() {
+		h := &History{}
+		steps, err := v.steps(job)
+		_, unread := record.Get(r, jobsKey(v.ID).U32(job), h) // one that has skipped too many stays in the state
+		if sum += uint64(steps); own && h.GetSkippedTooMany() {
 			sum += uint64(allowance)
 		}
-		return sum <= uint64(allowance), nil
+		return sum <= uint64(allowance), cmp.Or(err, unread)
 	})
 	return uint32(sum), sum <= uint64(allowance) && err == nil, err
 }

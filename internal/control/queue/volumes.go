@@ -38,6 +38,7 @@ type volumes struct {
 	task    uint64
 	last    *Volume
 	records *JobRecords
+	counted *Volume // the last that notedSteps has read
 }
 
 func (vs *volumes) open(volume *Volume) (err error) {
