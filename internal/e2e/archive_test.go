@@ -130,3 +130,24 @@ func TestATaskWhoseRecordsHaveMovedToTheStoresServesAsBefore(t *testing.T) {
 	refuses(t, g, "or lost", "jobs", first.task)
 	g.Run("rm", first.task)
 }
+
+func TestTasksThatWereRemovedBeforeARestoreKeepNoOtherInTheState(t *testing.T) {
+	t.Parallel()
+	d := startDepot(t, 0)
+	g := d.Grid
+	var tasks []string
+	for range 6 {
+		tasks = append(tasks, g.Run("submit", "--", "echo", "x"))
+		g.Run("wait", tasks[len(tasks)-1])
+	}
+	g.Run("admin", "backup", "whole")
+	g.Run(append([]string{"rm"}, tasks[:5]...)...)
+	d.comesToPass()
+	members := named(g, "matchmaker")
+	wipe(t, g, members...)
+	p := g.Process(members[0])
+	g.Run("admin", "restore", "whole", "--backup-only", "--dir", p.Dir, "--name", p.Name, "--address", p.Address)
+	startNodes(t, g, members...)
+	d.comesToPass()
+	awaitArchive(t, g, tasks[5])
+}

@@ -110,7 +110,9 @@ func (a *Archive) moveAll(ctx context.Context, due []uint64, below uint64) error
 	moves.SetLimit(tasksAtOnce)
 	for _, task := range due {
 		moves.Go(crash.Caught(ctx, func() error {
-			if err := a.move(ctx, task); !record.IsRefusal(err) { // or it has been changed or removed meanwhile
+			// Only what would fail any task ends the round. This one may have been changed or removed meanwhile, or removed
+			// in a history that a restore has dropped, so that the stores will never take an object of it.
+			if err := a.move(ctx, task); !record.IsRefusal(err) && !errors.Is(err, storeclient.ErrGone) {
 				return err
 			}
 			return nil
