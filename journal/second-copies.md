@@ -2,6 +2,8 @@
 
 Figures are simulated, and are times over the bound. Trials used seeds 1 to 12 at 1,000 slots. The measure is when the last cold byte that a job needs has landed, whose paired standard error is 0.004 to 0.012.
 
+[A later entry](links-end.md) has a finer account, builds the second design, and changes the rules for deep orders and third copies.
+
 ## The problem
 
 Once [pilots keep their inputs](kept-inputs.md), the links end the real night. Slots run dry from 0.95, and cold bytes come until 1.27, or 1.19 at 8,000 slots. Every byte was classed by whether any region had had it, and by the reason for its order.
