@@ -66,6 +66,19 @@ Holds gain nothing on an idle grid. On a full one they are the difference betwee
 A function gets only the columns that its source names, if its events are used in no other way than by name, by `len`, by a cut, or by another function of which that holds (`columns.py`).
 Running it on lazy arrays would cover more, but awkward 2.6 has none. Placeholders were rejected, since a function may catch the error and answer otherwise in silence.
 
+## What a second model found
+
+It compared each answer with a direct run. Nothing that a function set, wrote or changed in place reached the next. These did go wrong, the first five in silence:
+
+| What | Cause | The rule now |
+|---|---|---|
+| A map with `reduce=` over an unfinished task gave 50,000 for 300,000. Passed on, any such map gave its jobs' shares. | One job stands for all until the inputs exist, so the map looked like one that needs no merge. | Jobs are counted only once the map is done. |
+| After a new `tess up`, a session got another task's result. | It remembered merges by the map's number. | The `MapTask` has that, and no table does. |
+| `len(events[events.Mu_pt > 20])` gave all 300,000 events, where all columns give an `IndexError`. | A jagged cut fails only on a flat column. | A function that cuts always gets one. |
+| `events.fields` had one name. | A lambda on a decorator's line was taken for the function. | The definition must have the code's name. |
+| A behaviour from one map's `imports=` was in the next. | All maps shared one starter. | The names are part of its command. |
+| A plain map waited for six minutes, until it was cancelled, beside its user's idle pool. A pool's own merge would have too. | Held slots serve only tasks that hold. | A pool's merges borrow them. Other tasks still wait, or a long one would take the pool. |
+
 ## What stands in the way
 
 - **A durable task costs about 0.3 s more than a call on a worker:** with `check=False` the small map takes 0.44 s, where Dask with kept events takes 0.13. That is four starts of the command at 20 to 50 ms, a fork that mounts and unpickles (40 ms), the parts' upload, a merge (70 ms), and the stores' copies.
