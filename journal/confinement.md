@@ -33,3 +33,9 @@ Under a timer of 1 kHz, the fence's `listen` gave Python an `EINTR`, as its `con
 Tried by hand under these flags, with a mock name server in a namespace of its own: names, Dask, `multiprocessing`, ROOT over `root://`, a pilot without root, and an `--auto-save` job that kept its open stream through a downtime. Images were not.
 
 All three are off by default. Pinning wastes idle processors, and refuses machines that lend more slots than they have processors.
+
+## A single address does not confine
+
+At first any `--bar` took UDP away. A model that tested it as a site's admin pointed out that 0.8's manual has `--bar ADDRESS` keep jobs from one address, and lets them reach all else.
+An upgrade would have failed sound jobs there, such as any that looks up a name without glibc, and would have stopped pilots on Linux 5.6 or without `tcp_diag`.
+So an address alone means what it did, and only a range or `grid-only` confines. The price is that a datagram still reaches a barred address, unless it is written with `/32`.

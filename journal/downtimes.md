@@ -18,6 +18,9 @@ The leader answers a pilot at once whenever it has a displacement for it, and th
 
 A downtime is in the directory, so each change wakes every pilot, and a site's token can now cause that. A site may have 64. Nothing limits how often it changes them, other than revoking its token.
 
+A model that tested it wrote `--from 18:00`, and the site was emptied at once: the flag shared its parser with `usage`, for which that is the last 18:00. It is now the next, and a date that has passed is refused.
+The report also counted a drained site's empty cores as lent, and blamed them on "machines that fit". They now count only in `usage`.
+
 ## 5304: a job started after the drain had returned
 
 The dispatcher took the drain from its node's copy of the directory, which comes by a long poll, after the admin's answer. It now reads sites' states from the log's own copy, which also covers a new leader.

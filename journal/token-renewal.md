@@ -24,6 +24,8 @@ A read-only file, a token on the command line and a `pilot.token_file` elsewhere
 - A capability carries the key of its pilot's session, so a job bound after the rotation can still need the old key. The log does not have that.
   The pilot now says the oldest key that its attempts need, in each request, so a new leader learns it too.
 - A factory's queued pilots have the old token in their scripts. Withdrawing them would lose their places, so the retirement waits for them.
+- A holder that could not keep a token asked for one all the same, so `token list` showed the new key for a site that had only the old. With its pilots between runs, nothing then warned the admin.
+  It now tries its file first. Copies of a token on machines that are off still look renewed.
 - A new leader has heard nobody. It answers "unavailable" for a lease, which makes tests that retire a key on a fresh grid with the default lease a minute longer.
 
 ## Measured

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +16,7 @@ import (
 func newSiteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "site", Short: "Drain or resume a site or one of its hosts, or announce a downtime"}
 	down := new(api.Downtime)
-	var join string
+	var join, from, until string
 	add := func(use, short string, act func(*cobra.Command, *client.Client) error) *pflag.FlagSet {
 		run := func(cmd *cobra.Command, c *client.Client, args []string) error {
 			if down.Site = args[0]; cmd.Flags().Changed("host") && down.Host == "" {
@@ -45,6 +44,9 @@ func newSiteCommand() *cobra.Command {
 	}
 	set := func(resume bool) func(*cobra.Command, *client.Client) error {
 		return func(cmd *cobra.Command, c *client.Client) (err error) {
+			if err := setPeriod(cmd, down, from, until); err != nil {
+				return err
+			}
 			switch {
 			case join == "" && proto.Equal(down, &api.Downtime{Site: down.Site}): // which release 0.8 can do too
 				_, err = c.Admin.DrainSite(cmd.Context(), &api.DrainSiteRequest{Name: down.Site, Resume: resume})
@@ -78,20 +80,26 @@ func newSiteCommand() *cobra.Command {
 		return out.flush()
 	}).BoolVar(&asJSON, "json", false, "print JSON")
 	f := add("drain NAME", "Let a site's jobs finish, give its pilots no new ones, and have its factories start no more", set(false))
-	f.Func("from", "work on until shortly before this `time`, in UTC or as in +2h, and then move the jobs that are left (default: drain now, and move none)", coming(&down.FromMs))
-	f.Func("until", "resume at this `time` (default: at tess admin site resume)", coming(&down.UntilMs))
+	f.StringVar(&from, "from", "", "work on until shortly before this `time`, such as +2h or the next 18:00 UTC, and then move the jobs that are left (default: drain now, and move none)")
+	f.StringVar(&until, "until", "", "resume at this `time` (default: at tess admin site resume)")
 	f.StringVar(&down.Reason, "reason", "", "a `text` for tess grid and the admin's log")
 	add("resume NAME", "Undo a drain, and withdraw the downtimes; a site cannot undo an admin's", set(true))
 	return cmd
 }
 
-// coming reads a time that lies ahead, in Unix milliseconds.
-func coming(ms *int64) func(string) error {
-	return func(text string) error {
-		if ahead, err := units.ParseDuration(strings.TrimPrefix(text, "+")); err == nil {
-			*ms = time.Now().Add(ahead).UnixMilli()
-			return nil
-		}
-		return (*moment)(ms).Set(text)
+func setPeriod(cmd *cobra.Command, down *api.Downtime, from, until string) error {
+	if cmd.Flags().Changed("from") && from == "" || cmd.Flags().Changed("until") && until == "" {
+		return usagef("--from or --until is empty")
 	}
+	now := time.Now()
+	begins, err := units.Coming(from, now, 0)
+	if err != nil {
+		return usagef("--from: %w", err)
+	}
+	ends, err := units.Coming(until, now, begins)
+	if err != nil {
+		return usagef("--until: %w", err)
+	}
+	down.FromMs, down.UntilMs = int64(begins), int64(ends)
+	return nil
 }

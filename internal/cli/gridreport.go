@@ -67,7 +67,9 @@ func printHours(w io.Writer, h *api.Hours) error {
 	}
 	out.row()
 	for _, c := range api.Notable(h.GetCauses(), h.GetTakenS()) {
-		out.row(c.GetCause() + ": " + c.GetText())
+		if c.GetText() != c.GetCause() {
+			out.row(c.GetCause() + ": " + c.GetText())
+		}
 	}
 	return out.flush()
 }

@@ -79,7 +79,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs; one can then read all that the pilot can, and get round to a cloud's metadata service")
 	f.BoolVar(&o.NoFuse, "no-fuse", false, "do not use FUSE, as if the machine had none; the inputs of --stream=file are then copied whole")
 	f.BoolVar(&o.NoTracing, "no-tracing", false, "do not trace jobs; a stray signal or a brief fault of the disk may then go unseen")
-	f.Func("bar", "keep jobs from an IP `address`, with or without a port, or from a range such as 10.0.0.0/8; they then have only TCP; may repeat", func(text string) error {
+	f.Func("bar", "an IP `address`, with or without a port, that jobs must not connect to, or a range such as 10.0.0.0/8, which also leaves them only TCP; may repeat", func(text string) error {
 		barred, err := fence.ParseRange(text)
 		o.Barred = append(o.Barred, barred)
 		return err

@@ -10,6 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -68,6 +69,11 @@ func TestASiteDrainsOnlyItsOwnHosts(t *testing.T) {
 	refuses(t, g, "for all users", "admin", "site", "drain", "r0-s0", "--join", g.Run("admin", "token", "issue", "site", "r0-s0", "--only-user", "alice"))
 	refuses(t, g, "must end after", "admin", "site", "drain", "r0-s0", "--join", own, "--from", "+2h", "--until", "+1h")
 	g.Run("admin", "site", "drain", "r0-s0", "--join", own, "--host", "another-"+host)
+	site := g.Admin.As(must(auth.ReadInvitation(own)).GetToken())
+	for i := range 63 { // which must leave an admin room for more
+		must(site.Upkeep.SetDowntime(t.Context(), &api.Downtime{Site: "r0-s0", Host: "another-" + strconv.Itoa(i)}))
+	}
+	refuses(t, g, "may have 64", "admin", "site", "drain", "r0-s0", "--join", own, "--host", "one-more")
 	g.Run("submit", "--wait", "--site", "r0-s0", "--", "true")
 	g.Run("admin", "site", "drain", "r0-s0", "--host", host)
 	refuses(t, g, "only an admin", "admin", "site", "resume", "r0-s0", "--join", own, "--host", host)

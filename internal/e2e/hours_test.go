@@ -85,3 +85,21 @@ func TestASlowLinkIsNamedAfterwardsAndByTheNextLeader(t *testing.T) {
 		t.Errorf("the page has:\n%s", page)
 	}
 }
+
+func TestADrainedSiteLendsNothingToTheReportAndIsNamedToWhoeverWaits(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Regions, shape.Lease = 2, trialShape().Lease
+	g := gridtest.Start(t, shape)
+	g.Run("admin", "site", "drain", "r1-s0")
+	g.Run("submit", "--wait", "--count", "8", "--", "sleep", "1")
+	night := must(g.Admin.Accounts.Report(t.Context(), &api.HoursRequest{}))
+	if cores := night.GetLentCoreS() / night.GetTakenS(); cores > 1.2*float64(shape.Slots) {
+		t.Errorf("%v cores were lent, and the limit was %s", cores, night.GetLimit().GetText())
+	}
+	if text := g.Run("usage", "--json"); !strings.Contains(text, `"site":"r0-s0"`) {
+		t.Errorf("a row of whole days does not name its site as one of hours does: %s", text)
+	}
+	task := g.Run("submit", "--site", "r1-s0", "--", "true")
+	g.Eventually("why names the drain", func() bool { return strings.Contains(g.Run("why", task), "at r1-s0, every host is drained") })
+}

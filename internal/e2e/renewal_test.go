@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -93,4 +94,30 @@ func TestTheAdminLogOutlivesALeaderAndHoldsNoSecret(t *testing.T) {
 	if t.Failed() {
 		t.Log(log)
 	}
+}
+
+func TestARetirementWaitsForARegionThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Lease = trialShape().Lease
+	g := gridtest.Start(t, shape)
+	g.Signal("r0-pilot-0", syscall.SIGSTOP)
+	g.Run("admin", "key", "rotate")
+	g.Run("admin", "token", "issue", "admin", "admin", "--save", localgrid.ConfigPath(g.Dir))
+	g.Admin = g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: "admin"}))
+	state := func() *api.GridState { return must(g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))) }
+	g.Eventually("the servers have the new key, and the pilot is given up", func() bool {
+		s := state()
+		return s.GetSites()[0].GetPilots() == 0 && !slices.ContainsFunc(s.GetNodes(), func(n *api.NodeState) bool { return n.GetStatus().GetKeyId() != 2 })
+	})
+	for _, relay := range named(g, "relay") {
+		g.Kill(relay)
+	}
+	time.Sleep(time.Duration(shape.Lease))
+	refuses(t, g, "region r0, which is cut off", "admin", "key", "retire")
+	g.Signal("r0-pilot-0", syscall.SIGCONT)
+	startNodes(t, g, named(g, "relay")...)
+	g.Run("submit", "--wait", "--", "true")
+	g.Eventually("the key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
+	g.Run("submit", "--wait", "--", "true")
 }

@@ -35,7 +35,7 @@ func TestAPilotOfARetiredKeyGetsNoNewJob(t *testing.T) {
 	g.Run("submit", "--wait", "--", "sleep", "10") // during which its relay renews its session
 	late := g.Run("submit", "--", "sleep", "1000")
 	g.Eventually("a job of the new key runs", func() bool { return strings.Contains(g.Run("jobs", late), "running") })
-	refuses(t, g, "r0-s0", "admin", "key", "retire")
+	refuses(t, g, "replace the pilots of r0-s0", "admin", "key", "retire")
 	g.Run("cancel", late)
 	g.Eventually("the idle pilot keeps the key", func() bool {
 		_, said, code := g.Try("admin", "key", "retire")
@@ -44,6 +44,9 @@ func TestAPilotOfARetiredKeyGetsNoNewJob(t *testing.T) {
 		}
 		return strings.Contains(said, "still need the old key: 1 pilots of r0-s0")
 	})
+	if list := g.Run("admin", "token", "list", "--json"); strings.Contains(list, `"renewed_ms":1`) {
+		t.Errorf("a token is listed as renewed, though no file has the new one:\n%s", list)
+	}
 	g.Run("admin", "key", "retire", "--force")
 	g.Eventually("the pilot is refused, and exits", func() bool { return !g.Running("r0-pilot-0") })
 	renewPilot(t, g, "r0-pilot-0")

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -88,6 +89,27 @@ func (p *pilot) isDown() bool {
 	return slices.ContainsFunc(p.site.downtimes, func(down downtime) bool {
 		return (down.stage == emptying || down.stage == finishing && down.GetHost() != "") && down.Covers(p.request.GetMachine().GetHost())
 	})
+}
+
+// whyDown tells of the first few drains and downtimes at the sites that a job with these tags may use.
+func (ss *sites) whyDown(tags []string) (lines []string) {
+	const few = 3
+	for _, name := range slices.Sorted(maps.Keys(ss.byName)) {
+		s := ss.byName[name]
+		if s.region == "" || slices.ContainsFunc(tags, func(tag string) bool { only := api.TagSites(tag); return only != nil && !slices.Contains(only, name) }) {
+			continue
+		}
+		if s.draining && s.stateOf("") < finishing {
+			lines = append(lines, "at "+name+", "+new(api.Downtime).Words())
+		}
+		for _, down := range s.downtimes {
+			lines = append(lines, "at "+name+", "+down.Words())
+		}
+		if len(lines) >= few {
+			return lines[:few]
+		}
+	}
+	return lines
 }
 
 // Drained returns once the dispatcher follows what the log says of a site, and every job that it gave out there before is logged.

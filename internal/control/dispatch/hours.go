@@ -64,7 +64,7 @@ func (r *reconciler) sweepHours() {
 	for name, s := range r.sites.byName {
 		if t := s.tally; t.cores > 0 {
 			scene.Sites = append(scene.Sites, hours.Site{
-				Name: name, Region: s.region, Cores: float64(t.cores), Busy: float64(t.computing + t.stalled),
+				Name: name, Region: s.region, Cores: float64(t.cores), Busy: float64(t.computing + t.stalled), Withheld: float64(t.withheld),
 				Pilots: float64(t.pilots), Reclaimable: float64(t.reclaimable), MemoryBytes: float64(t.memory), GPUs: float64(t.gpus),
 			})
 		}

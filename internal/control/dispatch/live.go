@@ -102,6 +102,7 @@ func (r *reconciler) live() *api.GridState {
 type tally struct {
 	pilots, busy, unisolated, cores, computing, stalled uint32
 	reclaimable, gpus                                   uint32
+	withheld                                            uint32 // the empty cores of drained machines
 	memory                                              int64
 	perHour                                             float64 // as they say themselves
 }
@@ -129,10 +130,14 @@ func (r *reconciler) recount(p *pilot) {
 				now.computing += a.cores
 			}
 		}
+		if p.site.draining || p.isDown() {
+			now.withheld = now.cores - min(now.computing+now.stalled, now.cores)
+		}
 	}
 	sum, was := &p.site.tally, p.tally
 	sum.pilots, sum.cores = sum.pilots+now.pilots-was.pilots, sum.cores+now.cores-was.cores
 	sum.computing, sum.stalled = sum.computing+now.computing-was.computing, sum.stalled+now.stalled-was.stalled
+	sum.withheld += now.withheld - was.withheld
 	sum.perHour += now.perHour - was.perHour
 	sum.reclaimable, sum.gpus, sum.memory = sum.reclaimable+now.reclaimable-was.reclaimable, sum.gpus+now.gpus-was.gpus, sum.memory+now.memory-was.memory
 	sum.unisolated, p.tally = sum.unisolated+now.unisolated-was.unisolated, now

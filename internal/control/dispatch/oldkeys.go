@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -32,6 +33,12 @@ func (s *Service) OldKeyUsers(ctx context.Context, newest uint32, distrusted []s
 				if outdated(f.token, f.key) {
 					users = append(users, fmt.Sprintf("factory %s of %s or its waiting pilots", key, name))
 				}
+			}
+		}
+		for _, region := range r.dir.GetLayout().GetRegions() { // whose pilots may be alive, and not have heard of the new key
+			name := region.GetName()
+			if r.now >= r.graceUntil && len(r.dir.Servers(api.Role_ROLE_RELAY, name)) > 0 && !(returns{r}).hasSpoken(name) {
+				users = append(users, "perhaps the pilots of region "+name+", which is cut off or has just come back")
 			}
 		}
 		return users

@@ -124,6 +124,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if w.FitFree == 0 {
 		lines = append(lines, r.sites.whyNotLent(user, n)...)
 	}
+	if w.Fit == 0 {
+		lines = append(lines, r.sites.whyDown(n.Tags)...)
+	}
 	if w.Pilots == 0 {
 		say("no pilot takes work at the moment; it starts when a site lends a machine")
 		return lines

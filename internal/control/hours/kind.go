@@ -44,6 +44,7 @@ const (
 	shapeMemory
 	shapeGPUs
 	shapeReclaimable
+	withheldCores // core-seconds, by site
 )
 
 func (k Kind) isCause() bool { return k >= Running && k <= Unrecorded }

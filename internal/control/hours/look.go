@@ -21,6 +21,8 @@ type Scene struct {
 type Site struct {
 	Name, Region string
 	Cores, Busy  float64
+	// Withheld are the empty cores of drained machines. No job could have had them, so they count only in the accounts of usage.
+	Withheld float64
 
 	Pilots, Reclaimable, MemoryBytes, GPUs float64
 }
@@ -89,12 +91,13 @@ func (c *Clerk) survey(s Scene) (rates, bytes *sums) {
 	}
 	hour := c.period(period{3600, s.NowMs / 3600_000 * 3600})
 	for _, at := range s.Sites {
-		site, idle := c.site(at.Name, at.Region), max(at.Cores-at.Busy, 0)
+		site, idle := c.site(at.Name, at.Region), max(at.Cores-at.Withheld-at.Busy, 0)
 		site.region.idle, site.region.sites = site.region.idle+idle, append(site.region.sites, site)
 		c.idle, c.lent = c.idle+idle, c.lent+idle+at.Busy
 		rates.add(key{Running, at.Region}, at.Busy)
 		rates.add(key{lentCores, at.Region}, idle+at.Busy)
-		rates.add(key{siteCores, at.Name}, at.Cores)
+		rates.add(key{siteCores, at.Name}, at.Cores-at.Withheld)
+		rates.add(key{withheldCores, at.Name}, at.Withheld)
 		for i, n := range [...]float64{at.Pilots, at.Cores, at.MemoryBytes, at.GPUs, at.Reclaimable} {
 			hour.add(key{shapePilots + Kind(i), at.Name}, n*(s.Now-c.looked))
 		}

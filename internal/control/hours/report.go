@@ -225,7 +225,7 @@ func Lent(r pebble.Reader, unlogged []*Entry, fromMs, toMs, nowMs int64) (map[st
 		end := max(min(s.toMs(), nowMs), s.fromMs()+1)
 		share := float64(min(end, toMs)-max(s.fromMs(), fromMs)) / float64(end-s.fromMs())
 		for _, row := range s.GetRows() {
-			if Kind(row.GetKind()) == siteCores && share > 0 {
+			if kind := Kind(row.GetKind()); (kind == siteCores || kind == withheldCores) && share > 0 {
 				lent[row.GetPlace()] += share * row.GetAmount()
 			}
 		}

@@ -16,7 +16,7 @@ import (
 
 // These keep the directory small, since every server has it.
 const (
-	mostDowntimes = 64 // of one site
+	mostDowntimes = 64 // that a site has announced, and again that admins have for it
 	longestReason = 200
 	longestHost   = 253
 )
@@ -100,7 +100,7 @@ func (s *Service) SetDowntime(ctx context.Context, req *api.Downtime) (*api.Drai
 		d.Downtimes = slices.DeleteFunc(d.Downtimes, func(old *api.Downtime) bool {
 			return old.Site == req.Site && old.Host == req.Host && old.BySite == req.BySite && old.FromMs == req.FromMs
 		})
-		others := slices.DeleteFunc(slices.Clone(d.Downtimes), func(old *api.Downtime) bool { return old.Site != req.Site })
+		others := slices.DeleteFunc(slices.Clone(d.Downtimes), func(old *api.Downtime) bool { return old.Site != req.Site || old.BySite != req.BySite })
 		switch {
 		case len(req.Reason) > longestReason || len(req.Host) > longestHost:
 			return fmt.Errorf("a reason may have %d bytes, and a host's name %d", longestReason, longestHost)

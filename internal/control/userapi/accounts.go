@@ -54,6 +54,9 @@ func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.Usag
 			}
 		}
 		rows, err := svc.Archive.Usage(ctx, r, ways[by[0]], asked)
+		for _, row := range rows {
+			*map[string]*string{"site": &row.Site, "user": &row.User, "group": &row.Group}[by[0]] = row.GetName()
+		}
 		return &api.UsageResponse{Rows: rows, FromMs: days.FromMs, ToMs: days.ToMs, WholeDays: exact != days}, err
 	})
 }

@@ -13,9 +13,7 @@ func (c *Config) heldToken() *sitetoken.Held {
 	if c.Pilot.TokenFile == "" || "@"+c.Pilot.TokenFile == c.Join {
 		return sitetoken.Joined(c.invitation, c.Join)
 	}
-	return sitetoken.New(c.invitation, func(string) error {
-		return errors.New("pilot.token_file is not the factory's own file: put a new token in both, and restart the factory")
-	})
+	return sitetoken.New(c.invitation, errors.New("pilot.token_file is not the factory's own file: put a new token in both, and restart the factory"))
 }
 
 // followKey renews the site's token after a rotation, and gives new pilots the new one.

@@ -36,6 +36,8 @@ type Confinement struct {
 type Range struct {
 	Prefix netip.Prefix
 	Port   uint16
+	// Single is set if it was written as an address. That alone confines nobody: it is only Barred.
+	Single bool
 }
 
 // ParseRange reads ADDRESS, ADDRESS:PORT or ADDRESS/BITS.
@@ -48,16 +50,18 @@ func ParseRange(text string) (r Range, err error) {
 	} else if at, bad = netip.ParseAddrPort(text); bad != nil || at.Port() == 0 {
 		return r, fmt.Errorf("%q is not an IP address or a range, such as 192.0.2.1, [2001:db8::1]:80 or 10.0.0.0/8", text)
 	}
-	address := at.Addr().Unmap()
-	if bits < 0 {
+	address, single := at.Addr().Unmap(), bits < 0
+	if single {
 		bits = at.Addr().BitLen()
 	}
-	return Range{netip.PrefixFrom(address, bits-at.Addr().BitLen()+address.BitLen()), at.Port()}, nil
+	return Range{netip.PrefixFrom(address, bits-at.Addr().BitLen()+address.BitLen()), at.Port(), single}, nil
 }
 
 func (r Range) String() string {
 	if r.Port != 0 {
 		return netip.AddrPortFrom(r.Prefix.Addr(), r.Port).String()
+	} else if r.Single {
+		return r.Prefix.Addr().String()
 	}
 	return r.Prefix.String()
 }

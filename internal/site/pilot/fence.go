@@ -6,17 +6,23 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 
 	"example.org/tess/internal/site/fence"
 )
 
-// barred lists the metadata services that jobs must not connect to.
-func (cfg *Config) barred() (fence.Barred, error) {
-	if cfg.Unbarred {
-		return nil, nil
+// barred lists what jobs must not connect to, other than by their confinement.
+func (cfg *Config) barred() (barred fence.Barred, err error) {
+	if !cfg.confines() {
+		for _, r := range cfg.Barred {
+			barred = append(barred, netip.AddrPortFrom(r.Prefix.Addr(), r.Port))
+		}
 	}
-	barred := fence.Metadata()
+	if cfg.Unbarred {
+		return barred, nil
+	}
+	barred = append(barred, fence.Metadata()...)
 	if cfg.Cloud == nil {
 		return barred, nil
 	}
@@ -29,8 +35,16 @@ func (cfg *Config) barred() (fence.Barred, error) {
 	return append(barred, moved...), nil
 }
 
+// confines reports whether jobs are to have only TCP. Barring single addresses must not cost them the rest of the network.
+func (cfg *Config) confines() bool {
+	return cfg.GridOnly || slices.ContainsFunc(cfg.Barred, func(r fence.Range) bool { return !r.Single })
+}
+
 // confinement is what the site has asked for.
 func (cfg *Config) confinement() fence.Confinement {
+	if !cfg.confines() {
+		return fence.Confinement{}
+	}
 	c := fence.Confinement{Ranges: cfg.Barred, GridOnly: cfg.GridOnly}
 	if len(c.Ranges) > 0 {
 		conf, _ := os.ReadFile("/etc/resolv.conf") // without it the machine has none

@@ -33,6 +33,7 @@ func TestAJobReachesNeitherTheMetadataServiceNorWhatIsBarred(t *testing.T) {
 		if got := g.Run("logs", task+".0", "--stdout"); got != c.want {
 			t.Errorf("with %s curl gave %q, not %q", c.flag, got, c.want)
 		}
+		g.Run("submit", "--wait", "--require", tag, "--", "bash", "-c", `echo >/dev/udp/127.0.0.1/"$0"`, open[strings.LastIndex(open, ":")+1:])
 	}
 	out, err := g.Command(t.Context(), "pilot", "--check", "--no-namespaces", "--bar", "127.0.0.1:1").CombinedOutput()
 	if err == nil || !strings.Contains(string(out), "cannot be kept from what --bar names") {

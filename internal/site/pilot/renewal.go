@@ -12,7 +12,7 @@ import (
 func (cfg *Config) siteToken() *sitetoken.Held {
 	switch {
 	case cfg.PerHour != nil: // a factory's pilot is never started again
-		return sitetoken.New(cfg.Invitation, func(string) error { return nil })
+		return sitetoken.New(cfg.Invitation, nil)
 	case cfg.TokenFile != "":
 		return sitetoken.Joined(cfg.Invitation, "@"+cfg.TokenFile)
 	}

@@ -26,15 +26,16 @@ import (
 // Held is the token of a pilot, a factory or a gateway. It is safe for concurrent use.
 type Held struct {
 	invitation atomic.Pointer[api.Invitation]
-	keep       func(token string) error
+	path       string // of its file, if it has one
+	refusal    error  // why one without a file must not be renewed
 
 	renewing sync.Mutex
 	said     string // why the last renewal failed
 }
 
-// New holds an invitation whose renewed tokens must pass keep.
-func New(invitation *api.Invitation, keep func(token string) error) *Held {
-	h := &Held{keep: keep}
+// New holds an invitation that has no file. It is renewed in memory, unless there is a refusal.
+func New(invitation *api.Invitation, refusal error) *Held {
+	h := &Held{refusal: refusal}
 	h.invitation.Store(invitation)
 	return h
 }
@@ -42,40 +43,65 @@ func New(invitation *api.Invitation, keep func(token string) error) *Held {
 // Joined holds the invitation that was read from a value of --join.
 func Joined(invitation *api.Invitation, join string) *Held {
 	path, inFile := strings.CutPrefix(join, "@")
-	return New(invitation, func(token string) error {
-		if !inFile {
-			return errors.New("it was not given as @FILE, so a new one could not be kept")
-		}
-		return replace(path, token)
-	})
+	if !inFile {
+		return New(invitation, errors.New("it was not given as @FILE, so a new one could not be kept"))
+	}
+	h := New(invitation, nil)
+	h.path = path
+	return h
 }
 
-// replace renews the token in a file, unless the file has another by now, or a later renewal.
-func replace(path, token string) error {
-	info, err := os.Stat(path)
+// outdated returns what the file has and a draft of its replacement, or no draft if there is nothing to bring up to that key.
+func (h *Held) outdated(key uint32) (*api.Invitation, *durable.File, error) {
+	if h.path == "" {
+		return nil, nil, h.refusal
+	}
+	info, err := os.Stat(h.path)
 	if err != nil || !info.Mode().IsRegular() { // nobody can read a pipe again
-		return err
+		return nil, nil, err
 	}
-	kept, err := auth.ReadInvitation("@" + path)
-	if err != nil {
-		return err
-	}
-	if auth.KeyID(kept.GetToken()) >= auth.KeyID(token) {
-		return nil
+	kept, err := auth.ReadInvitation("@" + h.path)
+	if err != nil || auth.KeyID(kept.GetToken()) >= key {
+		return nil, nil, err
 	}
 	was, _ := auth.Peek(kept.GetToken())
-	if renewed, _ := auth.Peek(token); was.GetId() != renewed.GetId() {
-		return fmt.Errorf("%s now has another token, of an old key", path)
+	if own, _ := auth.Peek(h.Token()); was.GetId() != own.GetId() {
+		return nil, nil, fmt.Errorf("%s now has another token, of an old key", h.path)
 	}
-	kept.Token = token
-	text, err := auth.FormatInvitation(kept)
+	path, err := filepath.EvalSymlinks(h.path)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	if path, err = filepath.EvalSymlinks(path); err != nil {
-		return err
+	draft, err := durable.Create(path, info.Mode().Perm())
+	return kept, draft, err
+}
+
+// renew returns a token that has been kept. It asks for none that could not be, since the grid would list the token with the new key.
+func (h *Held) renew(ctx context.Context, grid api.GridClient, key uint32) (string, error) {
+	_, trial, err := h.outdated(key)
+	if err != nil {
+		return "", err
+	} else if trial != nil {
+		trial.Discard()
 	}
-	return durable.WriteFile(path, []byte(text+"\n"), info.Mode().Perm())
+	resp, err := grid.Renew(ctx, new(api.RenewRequest))
+	if err != nil {
+		return "", err
+	}
+	kept, draft, err := h.outdated(auth.KeyID(resp.GetToken())) // others may have written the file meanwhile
+	if err != nil || draft == nil {
+		return resp.GetToken(), err
+	}
+	defer draft.Discard()
+	kept.Token = resp.GetToken()
+	text, err := auth.FormatInvitation(kept)
+	if err == nil {
+		_, err = fmt.Fprintln(draft, text)
+	}
+	if err != nil {
+		return "", err
+	}
+	return resp.GetToken(), draft.Commit()
 }
 
 // Invitation has the newest token. The caller must not change it.
@@ -93,10 +119,7 @@ func (h *Held) Follow(ctx context.Context, grid api.GridClient, newestKey uint32
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	resp, err := grid.Renew(ctx, new(api.RenewRequest))
-	if err == nil {
-		err = h.keep(resp.GetToken())
-	}
+	token, err := h.renew(ctx, grid, newestKey)
 	if err != nil {
 		if cause := root(err).Error(); cause != h.said { // each try has another temporary file
 			h.said = cause
@@ -105,7 +128,7 @@ func (h *Held) Follow(ctx context.Context, grid api.GridClient, newestKey uint32
 		return false
 	}
 	next := proto.CloneOf(h.Invitation())
-	next.Token, h.said = resp.GetToken(), ""
+	next.Token, h.said = token, ""
 	h.invitation.Store(next)
 	log.Info("renewed the site's token", "key", auth.KeyID(next.Token))
 	return true

@@ -2,6 +2,7 @@ package units
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -28,8 +29,8 @@ func (m *Moment) Set(text string) error {
 		}
 	}
 	now := time.Now().UnixMilli()
-	if t, err := time.Parse("15:04", text); err == nil {
-		*m = Moment(now - (now-t.UnixMilli())%Day.Milliseconds())
+	if last, ok := lastAt(text, now); ok {
+		*m = last
 		return nil
 	}
 	ago, err := ParseDuration(text)
@@ -38,6 +39,31 @@ func (m *Moment) Set(text string) error {
 	}
 	*m = Moment(now - ago.Milliseconds())
 	return nil
+}
+
+// lastAt reads 18:00 or 18:00:00 as the last time, up to ms, that the clock read so.
+func lastAt(text string, ms int64) (Moment, bool) {
+	for _, layout := range []string{"15:04", time.TimeOnly} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return Moment(ms - (ms-t.UnixMilli())%Day.Milliseconds()), true
+		}
+	}
+	return 0, false
+}
+
+// Coming reads a time that lies ahead: a date, how long from now, or the first time after both now and after that the clock reads 18:00 or the like.
+// It returns 0 for no text.
+func Coming(text string, now time.Time, after Moment) (m Moment, err error) {
+	if last, ok := lastAt(text, max(now.UnixMilli(), int64(after))); ok {
+		return last + Moment(Day.Milliseconds()), nil
+	}
+	if ahead, err := ParseDuration(strings.TrimPrefix(text, "+")); err == nil {
+		return Moment(now.Add(ahead).UnixMilli()), nil
+	}
+	if err = m.SetIfAny(text); err == nil && text != "" && int64(m) < now.UnixMilli() {
+		err = fmt.Errorf("%s UTC has passed: for now, write +0s", m)
+	}
+	return m, err
 }
 
 // SetIfAny leaves m alone if text is empty.
