@@ -235,6 +235,7 @@ type Hours struct {
 	Regions       []*RegionHours         `protobuf:"bytes,9,rep,name=regions,proto3" json:"regions,omitempty"`
 	LentCoreS     float64                `protobuf:"fixed64,10,opt,name=lent_core_s,json=lentCoreS,proto3" json:"lent_core_s,omitempty"`
 	Sites         []*SiteHours           `protobuf:"bytes,11,rep,name=sites,proto3" json:"sites,omitempty"`
+	Origins       []*OriginHours         `protobuf:"bytes,12,rep,name=origins,proto3" json:"origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *Hours) GetLentCoreS() float64 {
 func (x *Hours) GetSites() []*SiteHours {
 	if x != nil {
 		return x.Sites
+	}
+	return nil
+}
+
+func (x *Hours) GetOrigins() []*OriginHours {
+	if x != nil {
+		return x.Origins
 	}
 	return nil
 }
@@ -460,6 +468,8 @@ type RegionHours struct {
 	LentCoreS           float64                `protobuf:"fixed64,5,opt,name=lent_core_s,json=lentCoreS,proto3" json:"lent_core_s,omitempty"`
 	RunningCoreS        float64                `protobuf:"fixed64,6,opt,name=running_core_s,json=runningCoreS,proto3" json:"running_core_s,omitempty"`
 	BestServedBytesPerS float64                `protobuf:"fixed64,7,opt,name=best_served_bytes_per_s,json=bestServedBytesPerS,proto3" json:"best_served_bytes_per_s,omitempty"` // over any tenth of the period
+	CappedS             float64                `protobuf:"fixed64,8,opt,name=capped_s,json=cappedS,proto3" json:"capped_s,omitempty"`                                           // for which fetches were held to the link's rate in the layout
+	QueuedS             float64                `protobuf:"fixed64,9,opt,name=queued_s,json=queuedS,proto3" json:"queued_s,omitempty"`                                           // for which they then queued at their source, or on the way in
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -543,6 +553,80 @@ func (x *RegionHours) GetBestServedBytesPerS() float64 {
 	return 0
 }
 
+func (x *RegionHours) GetCappedS() float64 {
+	if x != nil {
+		return x.CappedS
+	}
+	return 0
+}
+
+func (x *RegionHours) GetQueuedS() float64 {
+	if x != nil {
+		return x.QueuedS
+	}
+	return 0
+}
+
+type OriginHours struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SentBytes     float64                `protobuf:"fixed64,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	BestBytesPerS float64                `protobuf:"fixed64,3,opt,name=best_bytes_per_s,json=bestBytesPerS,proto3" json:"best_bytes_per_s,omitempty"` // over any tenth of the period
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OriginHours) Reset() {
+	*x = OriginHours{}
+	mi := &file_api_hours_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OriginHours) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OriginHours) ProtoMessage() {}
+
+func (x *OriginHours) ProtoReflect() protoreflect.Message {
+	mi := &file_api_hours_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OriginHours.ProtoReflect.Descriptor instead.
+func (*OriginHours) Descriptor() ([]byte, []int) {
+	return file_api_hours_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OriginHours) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OriginHours) GetSentBytes() float64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *OriginHours) GetBestBytesPerS() float64 {
+	if x != nil {
+		return x.BestBytesPerS
+	}
+	return 0
+}
+
 // SiteHours is what a site lent.
 type SiteHours struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -558,7 +642,7 @@ type SiteHours struct {
 
 func (x *SiteHours) Reset() {
 	*x = SiteHours{}
-	mi := &file_api_hours_proto_msgTypes[7]
+	mi := &file_api_hours_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +654,7 @@ func (x *SiteHours) String() string {
 func (*SiteHours) ProtoMessage() {}
 
 func (x *SiteHours) ProtoReflect() protoreflect.Message {
-	mi := &file_api_hours_proto_msgTypes[7]
+	mi := &file_api_hours_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +667,7 @@ func (x *SiteHours) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHours.ProtoReflect.Descriptor instead.
 func (*SiteHours) Descriptor() ([]byte, []int) {
-	return file_api_hours_proto_rawDescGZIP(), []int{7}
+	return file_api_hours_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteHours) GetName() string {
@@ -646,7 +730,7 @@ const file_api_hours_proto_rawDesc = "" +
 	"\x06causes\x18\x03 \x03(\v2\x0e.tess.v1.SpentR\x06causes\"<\n" +
 	"\fHoursRequest\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\x8d\x03\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xbd\x03\n" +
 	"\x05Hours\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\x12\x17\n" +
@@ -660,7 +744,8 @@ const file_api_hours_proto_rawDesc = "" +
 	"\aregions\x18\t \x03(\v2\x14.tess.v1.RegionHoursR\aregions\x12\x1e\n" +
 	"\vlent_core_s\x18\n" +
 	" \x01(\x01R\tlentCoreS\x12(\n" +
-	"\x05sites\x18\v \x03(\v2\x12.tess.v1.SiteHoursR\x05sites\"Q\n" +
+	"\x05sites\x18\v \x03(\v2\x12.tess.v1.SiteHoursR\x05sites\x12.\n" +
+	"\aorigins\x18\f \x03(\v2\x14.tess.v1.OriginHoursR\aorigins\"Q\n" +
 	"\x05Bound\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\x12\x12\n" +
@@ -670,7 +755,7 @@ const file_api_hours_proto_rawDesc = "" +
 	"\n" +
 	"CoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x84\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xba\x02\n" +
 	"\vRegionHours\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfetched_bytes\x18\x02 \x01(\x01R\ffetchedBytes\x12\x1d\n" +
@@ -679,7 +764,14 @@ const file_api_hours_proto_rawDesc = "" +
 	"\fserved_bytes\x18\x04 \x01(\x01R\vservedBytes\x12\x1e\n" +
 	"\vlent_core_s\x18\x05 \x01(\x01R\tlentCoreS\x12$\n" +
 	"\x0erunning_core_s\x18\x06 \x01(\x01R\frunningCoreS\x124\n" +
-	"\x17best_served_bytes_per_s\x18\a \x01(\x01R\x13bestServedBytesPerS\"\xc5\x01\n" +
+	"\x17best_served_bytes_per_s\x18\a \x01(\x01R\x13bestServedBytesPerS\x12\x19\n" +
+	"\bcapped_s\x18\b \x01(\x01R\acappedS\x12\x19\n" +
+	"\bqueued_s\x18\t \x01(\x01R\aqueuedS\"i\n" +
+	"\vOriginHours\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x02 \x01(\x01R\tsentBytes\x12'\n" +
+	"\x10best_bytes_per_s\x18\x03 \x01(\x01R\rbestBytesPerS\"\xc5\x01\n" +
 	"\tSiteHours\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cores\x18\x02 \x03(\x02R\x05cores\x12\x1f\n" +
@@ -702,7 +794,7 @@ func file_api_hours_proto_rawDescGZIP() []byte {
 	return file_api_hours_proto_rawDescData
 }
 
-var file_api_hours_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_hours_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_hours_proto_goTypes = []any{
 	(*Spent)(nil),        // 0: tess.v1.Spent
 	(*TaskHours)(nil),    // 1: tess.v1.TaskHours
@@ -711,24 +803,26 @@ var file_api_hours_proto_goTypes = []any{
 	(*Bound)(nil),        // 4: tess.v1.Bound
 	(*HoursColumn)(nil),  // 5: tess.v1.HoursColumn
 	(*RegionHours)(nil),  // 6: tess.v1.RegionHours
-	(*SiteHours)(nil),    // 7: tess.v1.SiteHours
-	nil,                  // 8: tess.v1.HoursColumn.CoresEntry
+	(*OriginHours)(nil),  // 7: tess.v1.OriginHours
+	(*SiteHours)(nil),    // 8: tess.v1.SiteHours
+	nil,                  // 9: tess.v1.HoursColumn.CoresEntry
 }
 var file_api_hours_proto_depIdxs = []int32{
-	0, // 0: tess.v1.Spent.places:type_name -> tess.v1.Spent
-	0, // 1: tess.v1.TaskHours.causes:type_name -> tess.v1.Spent
-	0, // 2: tess.v1.Hours.causes:type_name -> tess.v1.Spent
-	0, // 3: tess.v1.Hours.limit:type_name -> tess.v1.Spent
-	4, // 4: tess.v1.Hours.bounds:type_name -> tess.v1.Bound
-	5, // 5: tess.v1.Hours.columns:type_name -> tess.v1.HoursColumn
-	6, // 6: tess.v1.Hours.regions:type_name -> tess.v1.RegionHours
-	7, // 7: tess.v1.Hours.sites:type_name -> tess.v1.SiteHours
-	8, // 8: tess.v1.HoursColumn.cores:type_name -> tess.v1.HoursColumn.CoresEntry
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: tess.v1.Spent.places:type_name -> tess.v1.Spent
+	0,  // 1: tess.v1.TaskHours.causes:type_name -> tess.v1.Spent
+	0,  // 2: tess.v1.Hours.causes:type_name -> tess.v1.Spent
+	0,  // 3: tess.v1.Hours.limit:type_name -> tess.v1.Spent
+	4,  // 4: tess.v1.Hours.bounds:type_name -> tess.v1.Bound
+	5,  // 5: tess.v1.Hours.columns:type_name -> tess.v1.HoursColumn
+	6,  // 6: tess.v1.Hours.regions:type_name -> tess.v1.RegionHours
+	8,  // 7: tess.v1.Hours.sites:type_name -> tess.v1.SiteHours
+	7,  // 8: tess.v1.Hours.origins:type_name -> tess.v1.OriginHours
+	9,  // 9: tess.v1.HoursColumn.cores:type_name -> tess.v1.HoursColumn.CoresEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_hours_proto_init() }
@@ -742,7 +836,7 @@ func file_api_hours_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_hours_proto_rawDesc), len(file_api_hours_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -620,8 +620,12 @@ type CacheStats struct {
 	RoundTripS         float64                `protobuf:"fixed64,12,opt,name=round_trip_s,json=roundTripS,proto3" json:"round_trip_s,omitempty"`                       // the longest to a server that it lately fetched from; 0 if unknown
 	ServeBytesPerS     float64                `protobuf:"fixed64,20,opt,name=serve_bytes_per_s,json=serveBytesPerS,proto3" json:"serve_bytes_per_s,omitempty"`         // the most that it can send to readers, as it has measured; 0 if unknown
 	ServeLoad          float64                `protobuf:"fixed64,21,opt,name=serve_load,json=serveLoad,proto3" json:"serve_load,omitempty"`                            // the share of that which readers have lately taken
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since it started: the time for which its fetches were held by the link's cap, and for which they then queued at their source or on the way in.
+	CappedS       float64          `protobuf:"fixed64,22,opt,name=capped_s,json=cappedS,proto3" json:"capped_s,omitempty"`
+	QueuedS       float64          `protobuf:"fixed64,23,opt,name=queued_s,json=queuedS,proto3" json:"queued_s,omitempty"`
+	ByOrigin      map[string]int64 `protobuf:"bytes,24,rep,name=by_origin,json=byOrigin,proto3" json:"by_origin,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // origin_bytes since it started
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CacheStats) Reset() {
@@ -750,6 +754,27 @@ func (x *CacheStats) GetServeLoad() float64 {
 		return x.ServeLoad
 	}
 	return 0
+}
+
+func (x *CacheStats) GetCappedS() float64 {
+	if x != nil {
+		return x.CappedS
+	}
+	return 0
+}
+
+func (x *CacheStats) GetQueuedS() float64 {
+	if x != nil {
+		return x.QueuedS
+	}
+	return 0
+}
+
+func (x *CacheStats) GetByOrigin() map[string]int64 {
+	if x != nil {
+		return x.ByOrigin
+	}
+	return nil
 }
 
 // Unavailable says that no origin can supply a file that was to be staged.
@@ -1231,7 +1256,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\x06R\x05parts\x12\x13\n" +
 	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\x80\x04\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xb3\x05\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1254,7 +1279,13 @@ const file_api_warmth_proto_rawDesc = "" +
 	"roundTripS\x12)\n" +
 	"\x11serve_bytes_per_s\x18\x14 \x01(\x01R\x0eserveBytesPerS\x12\x1d\n" +
 	"\n" +
-	"serve_load\x18\x15 \x01(\x01R\tserveLoad\"R\n" +
+	"serve_load\x18\x15 \x01(\x01R\tserveLoad\x12\x19\n" +
+	"\bcapped_s\x18\x16 \x01(\x01R\acappedS\x12\x19\n" +
+	"\bqueued_s\x18\x17 \x01(\x01R\aqueuedS\x12>\n" +
+	"\tby_origin\x18\x18 \x03(\v2!.tess.v1.CacheStats.ByOriginEntryR\bbyOrigin\x1a;\n" +
+	"\rByOriginEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"R\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1323,7 +1354,7 @@ func file_api_warmth_proto_rawDescGZIP() []byte {
 }
 
 var file_api_warmth_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_warmth_proto_goTypes = []any{
 	(Rank)(0),              // 0: tess.v1.Rank
 	(*HandedRequest)(nil),  // 1: tess.v1.HandedRequest
@@ -1340,8 +1371,9 @@ var file_api_warmth_proto_goTypes = []any{
 	(*OrdersResponse)(nil), // 12: tess.v1.OrdersResponse
 	(*Stage)(nil),          // 13: tess.v1.Stage
 	(*Ranked)(nil),         // 14: tess.v1.Ranked
-	(*Selection)(nil),      // 15: tess.v1.Selection
-	(*File)(nil),           // 16: tess.v1.File
+	nil,                    // 15: tess.v1.CacheStats.ByOriginEntry
+	(*Selection)(nil),      // 16: tess.v1.Selection
+	(*File)(nil),           // 17: tess.v1.File
 }
 var file_api_warmth_proto_depIdxs = []int32{
 	8,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
@@ -1350,22 +1382,23 @@ var file_api_warmth_proto_depIdxs = []int32{
 	9,  // 3: tess.v1.TellRequest.failing:type_name -> tess.v1.Unavailable
 	5,  // 4: tess.v1.TellRequest.sparse:type_name -> tess.v1.Sparse
 	6,  // 5: tess.v1.TellRequest.measured:type_name -> tess.v1.Measured
-	13, // 6: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
-	14, // 7: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
-	15, // 8: tess.v1.OrdersResponse.selections:type_name -> tess.v1.Selection
-	16, // 9: tess.v1.Stage.file:type_name -> tess.v1.File
-	0,  // 10: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
-	4,  // 11: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
-	11, // 12: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
-	1,  // 13: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
-	10, // 14: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
-	12, // 15: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
-	2,  // 16: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 6: tess.v1.CacheStats.by_origin:type_name -> tess.v1.CacheStats.ByOriginEntry
+	13, // 7: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
+	14, // 8: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
+	16, // 9: tess.v1.OrdersResponse.selections:type_name -> tess.v1.Selection
+	17, // 10: tess.v1.Stage.file:type_name -> tess.v1.File
+	0,  // 11: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
+	4,  // 12: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
+	11, // 13: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
+	1,  // 14: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
+	10, // 15: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
+	12, // 16: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
+	2,  // 17: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_warmth_proto_init() }
@@ -1380,7 +1413,7 @@ func file_api_warmth_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_warmth_proto_rawDesc), len(file_api_warmth_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

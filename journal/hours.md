@@ -57,7 +57,31 @@ What was wrong at first:
 - **It then said 0.4 s,** since the links' capacity in the first second included that of the uncapped warm-up. Capacity now counts only while there is work.
 - **A night that doubled links shortened by 23% was called limited by its cores,** because its tail (21%) outweighed its links (16%) and was then excused. The largest other cause is now named if it took a tenth.
 
-Still open: with no rate in the layout a slow origin looks like a slow link, and with one site in a region its link looks like the caches. Origins could tell the first apart, by how long they wait for their archive.
+## A blind test: four of five
+
+A model that had not seen the plants was shown only the reports of five fresh nights. It named slow caches, slow links, reclaims and uploads rightly, and **took a slow origin for slow links**, as the report did.
+The origins could send nearly what the links could carry, so every link was 80% in use, which counted as full. Its other remarks were these:
+
+- Links were fuller on the night of reclaims (82 to 90%) than on that of slow links (78 to 83%), since the figure includes the tail. It says little about what limits.
+- There was no row for origins. There is now.
+- Still so: the report does not say how much was fetched twice, what each region sent, or whether uploads waited for the way out or for the stores.
+
+Fetches wait at the narrowest place, and caches already timed both the wait for the link's cap and the queue beyond it. They now tell the leader.
+A grid of three regions, each with a stated 400 kB/s, fetched 36 MB from one origin, which was slowed by a proxy or by its rate in the layout:
+
+| The origin | Links in use | Share of the waits that were at the cap | Limit named before | After |
+|---|---|---|---|---|
+| Fast | 100% | 100% | link | link |
+| 1.5 MB/s, untold | 100% | 96 to 100% | link | not run |
+| 1.13 MB/s, untold | 90 to 96% | 32 to 40% | link | not run |
+| 1 MB/s, untold | 79 to 84% | 25 to 28% | link | origin, 88% |
+| 1 MB/s, stated | 81 to 85% | 83 to 100% | link | origin, 90% |
+
+My first guess was that the share alone would do. But the planner orders no more than a stated rate allows, so no queue forms at such an origin, and its load is compared with the link's instead.
+A link that carries a little less than its stated rate has its queue beyond the cap too, and looks like the third row. So from 90% a link still counts as full, and a faster origin could then gain a tenth at most.
+The time that an origin waits for its archive was not used, since it would miss an origin whose own network is slow.
+
+Still open: with no rate in the layout a slow origin looks like a slow link, and with one site in a region its link looks like the caches.
 
 ## Cost
 

@@ -60,7 +60,10 @@ func (cs *caches) hold(c *cache, file uint64, held schedule.Held, news bool) {
 }
 
 func (r *reconciler) sweepHours() {
-	scene := hours.Scene{Now: r.now, NowMs: r.Log.Now().UnixMilli(), Lease: r.lease(), ColdBytes: float64(r.caches.cold)}
+	scene := hours.Scene{Now: r.now, NowMs: r.Log.Now().UnixMilli(), Lease: r.lease(), ColdBytes: float64(r.caches.cold), Origins: map[string]float64{}, Egress: map[string]float64{}}
+	for _, o := range r.dir.GetLayout().GetOrigins() {
+		scene.Egress[o.GetName()] = o.GetEgressBytesPerS()
+	}
 	for name, s := range r.sites.byName {
 		if t := s.tally; t.cores > 0 {
 			scene.Sites = append(scene.Sites, hours.Site{
@@ -75,12 +78,18 @@ func (r *reconciler) sweepHours() {
 		if counted[name] = is; was != nil {
 			sum.Fetched += float64(max(fetched(is)-fetched(was), 0))
 			sum.Served += float64(max(is.GetServedBytes()-was.GetServedBytes(), 0))
+			sum.CappedS += max(is.GetCappedS()-was.GetCappedS(), 0)
+			sum.QueuedS += max(is.GetQueuedS()-was.GetQueuedS(), 0)
 			moved[c.region] = sum
+			for origin, n := range is.GetByOrigin() {
+				scene.Origins[origin] += float64(max(n-was.GetByOrigin()[origin], 0))
+			}
 		}
 	}
 	for _, region := range r.dir.GetLayout().GetRegions() {
 		sum, contact := moved[region.GetName()], r.contact[region.GetName()]
 		sum.Name, sum.CutOff = region.GetName(), contact != nil && contact.silent(r)
+		sum.Capped = region.GetLinkBytesPerS() > 0
 		scene.Regions = append(scene.Regions, sum)
 	}
 	r.hours.counted, r.caches.cold = counted, 0

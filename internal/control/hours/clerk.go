@@ -29,6 +29,7 @@ type Clerk struct {
 
 	regions    map[string]*region
 	sites      map[string]*site
+	origins    map[string]origin
 	flows      []*region // in the planner's order
 	idle, lent float64   // cores, at the last look
 	looked     float64

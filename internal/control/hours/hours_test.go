@@ -42,6 +42,8 @@ type grid struct {
 	flows   []schedule.Inflow
 	rates   [2]float64 // of the links
 	cold    float64    // bytes a second
+	waits   [2]float64 // of fetches into a: for its cap, and beyond it
+	egress  float64    // of the origin o, which sends all
 	asked   int
 }
 
@@ -81,8 +83,8 @@ func (g *grid) log() {
 
 func (g *grid) look() {
 	g.Look(hours.Scene{Now: g.now, NowMs: g.nowMs(), Lease: lease, ColdBytes: tick * g.cold, Sites: g.sites, Regions: []hours.Region{
-		{Name: "a", Fetched: tick * g.rates[0]}, {Name: "b", Fetched: tick * g.rates[1]},
-	}})
+		{Name: "a", Fetched: tick * g.rates[0], Capped: true, CappedS: g.waits[0], QueuedS: g.waits[1]}, {Name: "b", Fetched: tick * g.rates[1]},
+	}, Origins: map[string]float64{"o": tick * (g.rates[0] + g.rates[1])}, Egress: map[string]float64{"o": g.egress}})
 }
 
 func (g *grid) pass(seconds float64) {
@@ -149,23 +151,34 @@ func TestAWaitIsPutDownToItsCause(t *testing.T) {
 		}
 	}
 	full, slow := flow{schedule.Inflow{Busy: true, Origin: "o"}, 95}, flow{schedule.Inflow{Busy: true, Origin: "o"}, 10}
+	nearly := func(rate, capped, queued, egress float64) func(*grid) {
+		return func(g *grid) {
+			g.waits, g.egress = [2]float64{capped, queued}, egress
+			f := flow{schedule.Inflow{Busy: true, Origin: "o"}, rate}
+			noData(f, f)(g)
+		}
+	}
 	for name, c := range map[string]struct {
 		plant        func(*grid)
 		cause, place string
 	}{
-		"a full link":                        {noData(full, full), "link", "a"},
-		"an origin that is slow to all":      {noData(slow, slow), "origin", "o"},
-		"an origin that is slow to only one": {noData(slow, full), "link", "a"},
-		"only another origin is fast":        {noData(slow, flow{schedule.Inflow{Busy: true, Origin: "p"}, 95}), "origin", "o"},
-		"an order that is stuck":             {noData(flow{Inflow: schedule.Inflow{Stuck: "o"}}, full), "origin", "o"},
-		"an idle link and crowded caches":    {noData(flow{Inflow: schedule.Inflow{Crowded: true}}, full), "cache_room", "a"},
-		"an idle link":                       {noData(flow{}, full), "scheduler", ""},
-		"jammed caches":                      {func(g *grid) { g.holdups.In[0] = schedule.NoReading }, "cache", "a"},
-		"a full way out":                     {func(g *grid) { g.holdups.In[0] = schedule.NoWayOut }, "upload", "a"},
-		"no pilot fits":                      {func(g *grid) { g.holdups.Unfit = true }, "machine", ""},
-		"no pilot at all":                    {func(g *grid) { g.holdups.Unfit, g.sites = true, nil }, "machine", ""},
-		"no free slot fits":                  {func(*grid) {}, "machine", ""},
-		"its user is capped":                 {func(g *grid) { g.holdups.Capped = true }, "fair_share", ""},
+		"a full link":                                {noData(full, full), "link", "a"},
+		"fetches that wait for the cap":              {nearly(80, 9, 1, 1000), "link", "a"},
+		"fetches that wait beyond it":                {nearly(80, 1, 3, 1000), "origin", "o"},
+		"a link that is a little slower than stated": {nearly(95, 1, 3, 1000), "link", "a"},
+		"an origin at its stated rate":               {nearly(80, 9, 1, 160), "origin", "o"},
+		"an origin that is slow to all":              {noData(slow, slow), "origin", "o"},
+		"an origin that is slow to only one":         {noData(slow, full), "link", "a"},
+		"only another origin is fast":                {noData(slow, flow{schedule.Inflow{Busy: true, Origin: "p"}, 95}), "origin", "o"},
+		"an order that is stuck":                     {noData(flow{Inflow: schedule.Inflow{Stuck: "o"}}, full), "origin", "o"},
+		"an idle link and crowded caches":            {noData(flow{Inflow: schedule.Inflow{Crowded: true}}, full), "cache_room", "a"},
+		"an idle link":                               {noData(flow{}, full), "scheduler", ""},
+		"jammed caches":                              {func(g *grid) { g.holdups.In[0] = schedule.NoReading }, "cache", "a"},
+		"a full way out":                             {func(g *grid) { g.holdups.In[0] = schedule.NoWayOut }, "upload", "a"},
+		"no pilot fits":                              {func(g *grid) { g.holdups.Unfit = true }, "machine", ""},
+		"no pilot at all":                            {func(g *grid) { g.holdups.Unfit, g.sites = true, nil }, "machine", ""},
+		"no free slot fits":                          {func(*grid) {}, "machine", ""},
+		"its user is capped":                         {func(g *grid) { g.holdups.Capped = true }, "fair_share", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGrid(t)

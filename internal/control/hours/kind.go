@@ -45,6 +45,9 @@ const (
 	shapeGPUs
 	shapeReclaimable
 	withheldCores // core-seconds, by site
+	originBytes   // by origin
+	cappedSeconds // this and the next are of fetches, by region
+	queuedSeconds
 )
 
 func (k Kind) isCause() bool { return k >= Running && k <= Unrecorded }

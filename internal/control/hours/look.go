@@ -15,6 +15,8 @@ type Scene struct {
 	Regions []Region
 	// ColdBytes have been fetched since the last scene, when no region had them.
 	ColdBytes float64
+	// Origins have the bytes that each has sent since then, and Egress their rates in the layout.
+	Origins, Egress map[string]float64
 }
 
 // A Site has the cores that its pilots lend, and those that jobs hold.
@@ -32,6 +34,10 @@ type Region struct {
 	Name            string
 	CutOff          bool
 	Fetched, Served float64
+	// Capped is set if the layout has its link's rate. Its caches hold their fetches to that, and tell for how long they
+	// have done so, and for how long those fetches then stood in a queue.
+	Capped           bool
+	CappedS, QueuedS float64
 }
 
 const (
@@ -103,11 +109,16 @@ func (c *Clerk) survey(s Scene) (rates, bytes *sums) {
 		}
 	}
 	bytes.add(key{kind: coldBytes}, s.ColdBytes)
+	for name, n := range s.Origins {
+		bytes.add(key{originBytes, name}, n)
+	}
 	seen := map[string]Region{}
 	for _, r := range s.Regions {
 		seen[r.Name] = r
 		bytes.add(key{fetchedBytes, r.Name}, r.Fetched)
 		bytes.add(key{servedBytes, r.Name}, r.Served)
+		bytes.add(key{cappedSeconds, r.Name}, r.CappedS)
+		bytes.add(key{queuedSeconds, r.Name}, r.QueuedS)
 	}
 	c.judgeLinks(s, seen)
 	for _, r := range c.flows {

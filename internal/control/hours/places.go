@@ -10,6 +10,8 @@ import (
 const (
 	// fullLink is the share of its rate from which a link is taken to be the limit.
 	fullLink = 0.7
+	// brimful is the share from which it is, wherever fetches wait: a link that carries a little less than its stated rate has a queue too.
+	brimful = 0.9
 	// farSlower is how many times slower one way must be than its like, before it is blamed in place of what they share.
 	farSlower = 2
 	// memoryLeases is the time over which rates are judged.
@@ -18,15 +20,17 @@ const (
 
 // A region is what the Clerk knows of one.
 type region struct {
-	name         string
-	flow         schedule.Inflow
-	got, awaited float64            // bytes that came over its link, and seconds for which some were asked for, lately
-	rate         float64            // of its link while it is in use
-	miss         key                // what a wait for bytes that it lacks is put down to; zero while none are asked for
-	drew         map[string]float64 // by origin: its rate when it last drew on that, if that filled its link
-	sites        []*site
-	idle         float64 // cores
-	uploading    float64 // cores that those attempts had
+	name           string
+	flow           schedule.Inflow
+	got, awaited   float64 // bytes that came over its link, and seconds for which some were asked for, lately
+	capped, queued float64 // seconds that its fetches have lately waited for its cap, and beyond it
+	full           bool
+	rate           float64            // of its link while it is in use
+	miss           key                // what a wait for bytes that it lacks is put down to; zero while none are asked for
+	drew           map[string]float64 // by origin: its rate when it last drew on that, if that filled its link
+	sites          []*site
+	idle           float64 // cores
+	uploading      float64 // cores that those attempts had
 }
 
 // A site is what the Clerk knows of one.
@@ -58,16 +62,22 @@ func (c *Clerk) fade(s Scene) float64 { return math.Exp((c.looked - s.Now) / (me
 
 // judgeLinks decides, for each region, whether its link or an origin keeps data from it.
 //
-// A link that is in use and far from full is held back by its origin, unless another region gets far more from that same origin.
+// A link that is in use and not full is held back by its origin, unless another region gets far more from that same origin.
+// One that is nearly full may be either. Fetches wait at the narrowest place, so it is the origin if they have waited longer
+// beyond the link's cap than for it, or if the origin is nearer to its own stated rate than the link is.
 func (c *Clerk) judgeLinks(s Scene, seen map[string]Region) {
 	c.flows = c.flows[:0]
 	best := map[string]float64{}
+	c.gaugeOrigins(s)
 	for _, f := range c.planner.Inflows() {
 		r := c.region(f.Region)
 		if r.flow, c.flows = f, append(c.flows, r); f.Busy {
 			r.got, r.awaited = r.got*c.fade(s)+seen[r.name].Fetched, r.awaited*c.fade(s)+s.Now-c.looked
 			trust := s.Lease / 2 // the first bytes take a while to be told of
-			if r.rate, r.drew[f.Origin] = (r.got+trust*f.Top)/(r.awaited+trust), 0; r.rate >= fullLink*f.Top {
+			r.capped, r.queued = r.capped*c.fade(s)+seen[r.name].CappedS, r.queued*c.fade(s)+seen[r.name].QueuedS
+			r.rate, r.drew[f.Origin] = (r.got+trust*f.Top)/(r.awaited+trust), 0
+			elsewhere := seen[r.name].Capped && r.queued > r.capped || c.origins[f.Origin].load()*f.Top > r.rate
+			if r.full = r.rate >= brimful*f.Top || r.rate >= fullLink*f.Top && !elsewhere; r.full {
 				r.drew[f.Origin] = r.rate
 			}
 		}
@@ -77,7 +87,7 @@ func (c *Clerk) judgeLinks(s Scene, seen map[string]Region) {
 	}
 	for _, r := range c.flows {
 		switch f := r.flow; {
-		case seen[r.name].CutOff, f.Busy && r.rate >= fullLink*f.Top:
+		case seen[r.name].CutOff, f.Busy && r.full:
 			r.miss = key{Link, r.name}
 		case f.Caches == 0:
 			r.miss = key{Cache, r.name}
@@ -91,6 +101,22 @@ func (c *Clerk) judgeLinks(s Scene, seen map[string]Region) {
 			r.miss = key{CacheRoom, r.name}
 		default:
 			r.miss = key{}
+		}
+	}
+}
+
+// An origin has what it has lately sent, and could have at its stated rate.
+type origin struct{ sent, allowed float64 }
+
+func (o origin) load() float64 { return o.sent / max(o.allowed, 1) }
+
+// gaugeOrigins follows those whose rate the layout has.
+func (c *Clerk) gaugeOrigins(s Scene) {
+	was := c.origins
+	c.origins = map[string]origin{}
+	for name, rate := range s.Egress {
+		if o := was[name]; rate > 0 {
+			c.origins[name] = origin{o.sent*c.fade(s) + s.Origins[name], o.allowed*c.fade(s) + rate*(s.Now-c.looked)}
 		}
 	}
 }

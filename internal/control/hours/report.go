@@ -46,7 +46,7 @@ func OfPeriod(r pebble.Reader, unlogged []*Entry, fromMs, toMs int64) (*api.Hour
 	}
 	seconds.fit(h.GetTakenS())
 	h.Causes, h.LentCoreS, h.Regions = causes(&seconds, &all), all.total(lentCores), regions(parts, &all, step)
-	h.Sites = sites(parts, &all, step)
+	h.Sites, h.Origins = sites(parts, &all, step), origins(parts, &all, step)
 	h.Bounds = bounds(parts, &all, h)
 	h.Limit = limit(&seconds, h)
 	if least := h.GetBounds()[0].GetSeconds(); least > 0 {
@@ -183,10 +183,20 @@ func regions(parts []sums, all *sums, step float64) (list []*api.RegionHours) {
 		if of := func(kind Kind) float64 { return all.rows[key{kind, name}] }; names[name] {
 			list = append(list, &api.RegionHours{
 				Name: name, FetchedBytes: of(fetchedBytes), LinkBytes: of(linkBytes), ServedBytes: of(servedBytes), LentCoreS: of(lentCores), RunningCoreS: of(Running),
-				BestServedBytesPerS: best(parts, key{servedBytes, name}) / step,
+				BestServedBytesPerS: best(parts, key{servedBytes, name}) / step, CappedS: of(cappedSeconds), QueuedS: of(queuedSeconds),
 			})
 		}
 	}
+	return list
+}
+
+func origins(parts []sums, all *sums, step float64) (list []*api.OriginHours) {
+	for k, sent := range all.rows {
+		if k.kind == originBytes {
+			list = append(list, &api.OriginHours{Name: k.place, SentBytes: sent, BestBytesPerS: best(parts, k) / step})
+		}
+	}
+	slices.SortFunc(list, func(a, b *api.OriginHours) int { return cmp.Compare(a.GetName(), b.GetName()) })
 	return list
 }
 

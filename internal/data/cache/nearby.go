@@ -25,7 +25,7 @@ func (c *Cache) fetchNearby(u *upstream, store *api.Node, f content.Fetch, last 
 	asked := time.Now()
 	f = r.rest(f, store)
 	err := c.fetchTimed(c.life, u, store, f, last, r, func(file content.File, b content.Block) error {
-		c.counters.fetched(u.role, int64(len(b.Data)), true)
+		c.counters.fetched(u.role, store.GetName(), int64(len(b.Data)), true)
 		return deliver(file, b)
 	})
 	u.note(store, f, err, asked)

@@ -372,7 +372,7 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 		if batcher.Ends(b.Index) || due == 0 { // all runs share the link's lock
 			urgent, untold = c.link.arrived(&r.ticket, untold), 0
 		}
-		c.counters.fetched(u.role, int64(len(b.Data)), urgent)
+		c.counters.fetched(u.role, server.GetName(), int64(len(b.Data)), urgent)
 		return deliver(file, b)
 	})
 	u.note(server, f, err, admitted.Add(paced))

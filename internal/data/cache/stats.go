@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +24,10 @@ type counters struct {
 	origin, staged, store, region, served, lent atomic.Int64
 	passed, sent                                atomic.Int64 // since this start
 	fetchingBefore                              float64      // seconds, until this start
+	byOrigin                                    sync.Map     // of *atomic.Int64, since this start
 }
 
-func (c *counters) fetched(from api.Role, bytes int64, urgent bool) {
+func (c *counters) fetched(from api.Role, server string, bytes int64, urgent bool) {
 	switch from {
 	case api.Role_ROLE_STORE:
 		c.store.Add(bytes)
@@ -33,6 +35,11 @@ func (c *counters) fetched(from api.Role, bytes int64, urgent bool) {
 		c.region.Add(bytes)
 	default:
 		c.origin.Add(bytes)
+		n, known := c.byOrigin.Load(server)
+		if !known {
+			n, _ = c.byOrigin.LoadOrStore(server, new(atomic.Int64))
+		}
+		n.(*atomic.Int64).Add(bytes)
 		if !urgent {
 			c.staged.Add(bytes)
 		}
@@ -52,7 +59,13 @@ func (c *Cache) stats() *api.CacheStats {
 	size, used := c.Blocks.Size(), c.Blocks.Used()
 	rate, load := c.speed.get()
 	busy, backlog, _ := c.link.load()
+	capped, queued := c.link.held()
+	byOrigin := map[string]int64{}
+	for name, n := range c.counters.byOrigin.Range {
+		byOrigin[name.(string)] = n.(*atomic.Int64).Load()
+	}
 	return &api.CacheStats{
+		CappedS: capped.Seconds(), QueuedS: queued.Seconds(), ByOrigin: byOrigin,
 		ServeBytesPerS: rate, ServeLoad: load,
 		CapacityBytes: size, UsedBytes: used, RoomBytes: c.Blocks.Room(), PinnableBytes: Pinnable(size),
 		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),

@@ -19,6 +19,8 @@ type waits struct {
 	since   time.Time
 	seconds *prometheus.CounterVec
 	steps   *prometheus.SummaryVec
+
+	capped, queued time.Duration // of all replies
 }
 
 func newWaits() waits {
@@ -42,11 +44,19 @@ func (w *waits) enter(waitedFor string) {
 
 func (w *waits) replied(p reply, route, queued time.Duration) {
 	note := func(step string, took time.Duration) { w.steps.WithLabelValues(step).Observe(took.Seconds()) }
+	w.capped, w.queued = w.capped+p.capped, w.queued+queued
 	note("cap", p.capped)
 	note("readying", p.readying)
 	note("way_out", p.roundTrip-route-queued)
 	note("route", route)
 	note("way_in", queued)
+}
+
+// held returns how long fetches have waited for the cap, and in queues beyond it.
+func (l *link) held() (capped, queued time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.waits.capped, l.waits.queued
 }
 
 func (l *link) waitsFor() string {
