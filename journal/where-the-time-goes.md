@@ -345,7 +345,7 @@ Each ran once. **The model is 30% early on many machines, so the aim of 5% is mi
 | From other regions | 6 | 16 | 22 | 11 | 3 | 8 | 8 | 12 | 8 | 0 to 1 |
 
 The first seven minutes left 22 GB of room unused. At the later rate that takes 0.58 of the bound, which is the whole gap to the model. One origin was down from 30 to 210 s, as in the model.
-The cause is not found. There are two suspects, and neither is in the model:
+The cause was [found later](links-while-caches-serve.md), and was the second of these two suspects:
 
 - **A new leader stages little.** Intake fell from about 60 to 15 MB/s in the 15 s after the election at 239 s, in all four large regions, and the first leader's first minute was as slow. It used five of its eight cores, and was not profiled.
 - **A cache that is busy serving fetches slowly.** The links filled only when the slots began to empty. Until then each cache sent a third more than its cap let through, and its requests to origins waited in the same queue.
@@ -360,6 +360,64 @@ To tell them apart, replay the folder without the leader's loss, and then withou
 | A job's start, and a step's | 0.10 and 0.03 s at the median, and 0.05 s more of its own for each step. The model has about 0.08 and 0.03. | Left: it is 2% of slot time. |
 
 The two nights, the rehearsal and the replays below took 706 core-hours.
+
+## With links that fill
+
+These are the same folder on 104 machines with 512 cores, once [the window covered the lag of requests](links-while-caches-serve.md). Three machines held the five matchmakers.
+
+### Behind cards, on `af7ddca3`
+
+**The rig differs in one thing:** each cache's rate was held by a plain queue on its own machine, which pushes back and drops nothing, as a network card does.
+
+77453 jobs on 8008 slots took 711 s, which stands for 11.9 h: **1.45 times the limit** of 490 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.82, the last long job 0.68, work over the GPUs 0.57, cold bytes out of the origins 0.57, bytes out of the caches 0.52, bytes over the sites' links 0.52.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 7 | 1.43 | 1.43 | 1.43 | 0.00 | 0.84 | 1.32 |
+| Computing (pilots) | 1396 | 1.21 | 1.43 | 1.45 | 0.03 | 0.69 | 1.06 |
+| Uploads (pilots) | 1396 | 1.16 | 1.41 | 1.45 | 0.04 | 0.58 | 0.97 |
+| Deliveries (regions) | 7 | 1.44 | 1.45 | 1.45 | 0.00 | 0.59 | 0.98 |
+
+| Slot time | Up to the 90%, at 1.43 | In the tail |
+|---|---|---|
+| Computing | 56.2% | 0.3% |
+| Computing what was then lost | 2.6% | 0.0% |
+| Starting | 1.5% | 0.0% |
+| On disk | 0.9% | 0.0% |
+| Reading from a cache, over the site's link | 10.9% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 6.3% | 0.1% |
+| Empty: data is elsewhere, and the link has room | 0.3% | 0.0% |
+| Empty: a queued job could run here | 1.4% | 0.0% |
+| Empty: no queued job fits | 0.1% | 0.0% |
+| Empty: no job | 19.7% | 99.6% |
+| Sending outputs, beside the rest | 8.6% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t65-j5 (steps, 1 cores, r1) | 1.45 | 0.00 | 1.39 | 0.00 | 0.02 | 0.04 | 0.00 | 0.00 | 0.26 |  | waiting in the queue |
+| t154-j2 (steps, 1 cores, r0) | 1.45 | 0.26 | 1.14 | 0.00 | 0.06 | -0.01 | 0.00 | 0.00 | 0.04 |  | waiting in the queue |
+| t154-j6 (steps, 1 cores, r0) | 1.45 | 0.26 | 1.15 | 0.00 | 0.03 | 0.01 | 0.00 | 0.00 | 0.04 |  | waiting in the queue |
+| t154-j18 (steps, 1 cores, r0) | 1.44 | 0.26 | 1.14 | 0.00 | 0.03 | 0.01 | 0.00 | 0.00 | 0.04 |  | waiting in the queue |
+| t457-j22 (steps, 1 cores, r1) | 1.44 | 0.25 | 1.18 | 0.00 | 0.01 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t803-j30 (steps, 1 cores, r0) | 1.44 | 0.00 | 1.43 | 0.00 | 0.01 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j20 (steps, 1 cores, r2) | 1.44 | 0.25 | 1.18 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t803-j15 (steps, 1 cores, r0) | 1.44 | 0.00 | 1.43 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j34 (steps, 1 cores, r4) | 1.44 | 0.25 | 1.18 | 0.00 | 0.00 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t803-j25 (steps, 1 cores, r3) | 1.44 | 0.00 | 1.43 | 0.00 | 0.00 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 49229 | 0.029 s | 7.837 s |
+| First block: from a binding until its program computes | 142106 | 0.440 s | 20.107 s |
+| Commit: from a program's end until its output is committed | 77453 | 0.065 s | 254.066 s |
+
+All 77,453 outputs were fetched and were right, and P1 to P5 held. No cache stepped aside or was taken over while it lived, and no bound job's bytes came again.
+**The checker's verdict was a failure, for one job under P6, by 0.09 s.** We made the partition 6.1 s later than the scenario says, and the checker goes by the scenario. The leader stopped the rival 4.0 s after the real cut had ended, where 10 s are allowed.
+That job had been cut into pieces in the last seconds of the partition, and the later pieces ran 28 steps again that the attempt behind the cut had finished (5320). The checker judges each piece alone, and did not count that.
 
 ## The third copy, in the model
 
