@@ -224,3 +224,15 @@ func TestAJobWithAForkIsRacedOnAnyIdleSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastPiecesKeepOffASlowMachineWhileOthersAreIdle(t *testing.T) {
+	g := newUneven(t, 6)
+	g.hold("r", 1)
+	job := inSteps(2, 1)
+	job.Estimate = 3600
+	g.submit(Task{User: "ada"}, job)
+	g.state.Refresh(g.state.Pilots[g.pilots[0]]) // so that it asks first
+	if bound := g.match(); len(bound) != 2 || bound[0].Pilot == g.pilots[0] || bound[1].Pilot == g.pilots[0] {
+		t.Errorf("the slow machine is %d, and the pieces were bound so: %+v", g.pilots[0], bound)
+	}
+}

@@ -188,7 +188,6 @@ func (s *Scheduler) Trimmed(id AttemptID, end uint32) {
 	if j.Task.Spread != nil {
 		j.Task.Spread.Long = true
 	}
-	s.state.GivesUpSteps(v)
 	s.stager.UnpinFrom(j, end)
 	j.Length *= float32(j.Part(j.Next, end))
 	s.narrow(j, j.Next, end)
@@ -243,7 +242,7 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 			s.state.Start += (min(max(r.Held-finished.Computed, 0), s.state.Config.Lease) - s.state.Start) / 32
 		}
 	}
-	s.state.Ends(r)
+	r.Ends()
 }
 
 // learn takes what a finished unit read and wrote.

@@ -156,18 +156,79 @@ func TestALargeTaskIsNotPassedOverForEver(t *testing.T) {
 	}
 }
 
-func TestTheInputsOfTheTaskWithLeastLeftCrossTheLinkFirst(t *testing.T) {
-	g := newRig(t, Config{Links: links()})
-	g.hold("a")
-	g.join(Machine{Resources: Resources{Cores: 200}, Region: "a"})
-	g.submit(Task{User: "ann"}, slices.Concat(many(30, reading(1)), many(5000, reading(3, 4, 5, 6, 7, 8, 9, 10)))...)
-	g.submit(Task{User: "bob"}, many(25, reading(2))...)
-	g.expect()
-	var files []uint64
-	for range 10 {
-		files = append(files, g.carry("a", 1)...)
+func TestTheLastJobOfALargerTaskIsNotFirstInLine(t *testing.T) {
+	for jobs, want := range map[int]bool{2: true, 20: false} {
+		g := newRig(t, Config{})
+		g.join(Machine{Resources: Resources{Cores: jobs - 1}, Region: "a"})
+		g.submit(Task{User: "ann"}, many(jobs, Job{Estimate: 100})...)
+		g.match()
+		if g.pass(2); len(g.state.Window) != 1 || g.state.Window[0].Express != want {
+			t.Errorf("the last of %d jobs is first in line: %v", jobs, !want)
+		}
 	}
-	if slices.Index(files, 2) > slices.Index(files, 1) {
-		t.Errorf("the link carried %v", files)
+}
+
+func TestAJobIsCutForItsTurnOnlyIfItsTaskWouldEndSooner(t *testing.T) {
+	job := inSteps(20, 1)
+	job.Estimate = 100
+	whole := job
+	whole.CutFrom = whole.End
+	for name, c := range map[string]struct {
+		jobs []Job
+		age  float64
+		cut  bool
+	}{
+		"a new task":                   {[]Job{job}, 0, true},
+		"beside a job that is as long": {[]Job{whole, job}, 0, false},
+		"after a long wait":            {[]Job{job}, 2000, false},
+	} {
+		g := newShift(t, 2000)
+		g.hold("a", 1)
+		g.add("bulk", 5000, 100)
+		g.match()
+		task := g.submit(Task{User: "ann"}, c.jobs...)
+		g.tasks[task].Submitted -= c.age
+		var bound []Binding
+		for range c.jobs {
+			g.finish(100)
+			bound = append(bound, g.match()...)
+		}
+		if last := bound[len(bound)-1]; last.ID.Task != task || last.End < job.Steps != c.cut {
+			t.Errorf("%s: bound %+v", name, bound)
+		}
+	}
+}
+
+func TestARunThatHoldsUpItsTaskGivesUpStepsOnAFullGrid(t *testing.T) {
+	for computed, want := range map[float64]int{1: 0, 40: 1} {
+		g := newShift(t, 2000)
+		g.hold("a", 1)
+		g.add("bulk", 5000, 100)
+		g.match()
+		job := inSteps(10, 1)
+		job.Estimate = 10
+		g.submit(Task{User: "ann"}, job)
+		g.finish(100)
+		run := g.match()[0]
+		g.Advance(g.state.Now + computed)
+		g.Observe(run.ID, Usage{Computed: computed, Next: 1})
+		if g.pass(10); len(g.Trims()) != want {
+			t.Errorf("after a first step of %g s, %+v was not trimmed %d times", computed, run, want)
+		}
+	}
+}
+
+func TestJobsThatHaveProvedLongGoFirstThoughTheirUserHoldsTheGrid(t *testing.T) {
+	for finished, want := range map[int]string{0: "bob", 5: "ann"} {
+		g := newShift(t, 2000)
+		task := g.add("ann", 120, 5000)
+		g.RecallRuns(task, finished, 5000*float64(finished))
+		g.match()
+		g.add("bob", 200, 1000)
+		g.pass(5)
+		g.End(g.running[0].ID, nil)
+		if bound := g.match(); g.user[bound[0].ID.Task] != want {
+			t.Errorf("after %d of ann's jobs had finished, the slot did not go to %s", finished, want)
+		}
 	}
 }

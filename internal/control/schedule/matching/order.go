@@ -100,10 +100,14 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 }
 
 // early is the turn of a job that could end the night. It is the sooner the less time the job can spare.
-// In a short queue all long jobs could, and a length may be a mere estimate, so it is no help to a user who holds much of the grid.
+// In a short queue all long jobs could, and a length may be a mere estimate, so it is no help to a user who holds much of the grid,
+// unless the task has shown that its jobs are long.
 func (m *Matcher) early(j *state.Job, pressure float64) float64 {
 	const few = 8 // cores, which anybody may hold
 	held := 2 * float64(j.Task.Owner.Cores()) / (m.Capacity + few)
+	if j.Task.RunTimes.Finished > 0 && float64(j.Length) > m.Remaining()/4 {
+		held = 0
+	}
 	return (min(j.Task.Turn, m.Weights.Ending) + m.Weights.Turn*held*held*held) * math.Pow(m.Weights.Critical/pressure, 4)
 }
 

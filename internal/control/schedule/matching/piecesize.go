@@ -7,10 +7,7 @@ import (
 )
 
 // A divisible job stays whole while there is time for it. It is cut where it would end after the other work of the regions
-// that can run it, where it would outlast its task's turn, where slots would stand idle, and where a region holds only some of its inputs.
-
-// leastTurn is the turn below which a task is cut no finer.
-const leastTurn = 0.3
+// that can run it, where it would hold up a task that is in turn, where slots would stand idle, and where a region holds only some of its inputs.
 
 // Cut returns the steps of j that p should run.
 func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
@@ -35,7 +32,7 @@ func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
 		limit = min(m.Weights.Trim*pool.Finish(), pool.Waiting/pool.Free)
 	}
 	if m.InTurn(j.Task) {
-		limit = min(limit, max(m.Weights.Spread*max(j.Task.Turn, leastTurn)*m.Length, 4*m.Weights.Shortest*m.Start))
+		limit = min(limit, max(m.TurnPiece(j.Task), j.Task.RunsFor()))
 	}
 	limit = max(limit, m.Shortest(j))
 	// Equal pieces, so that the last is no sliver.

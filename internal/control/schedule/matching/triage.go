@@ -19,7 +19,7 @@ type triage struct {
 type ties struct {
 	work   float64
 	byData float64 // about the logarithm of what it would cost to run them elsewhere
-	inAll  float64 // with what their length and their users' claims add
+	inAll  float64 // with what their length adds
 }
 
 const (
@@ -37,9 +37,6 @@ func (m *Matcher) putsOff(j *state.Job, r *state.Region, regret float64) (firmne
 	byData := math.Asinh(regret / w.Leave)
 	pressure := m.Pressure(j) * min(m.Remaining()/(finish+m.Length/100), 1)
 	firmness = byData + w.Long*min(pressure*pressure, 2)
-	if m.InTurn(j.Task) || scout(j) {
-		firmness += w.Claim
-	}
 	for len(m.triages) <= r.Index {
 		m.triages = append(m.triages, triage{})
 	}

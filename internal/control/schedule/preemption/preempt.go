@@ -68,7 +68,7 @@ func (p *Preempter) MakeRoom(pl *state.Pilot) (leaving []*state.Run) {
 	return nil
 }
 
-// ReviewRun has v give up steps if it would end well after the other work of the regions that could take them, or holds up a long job.
+// ReviewRun has v give up steps if it would end well after the other work of the regions that could take them, or holds up its own task or a long job.
 // If v can leave, it returns a waiting job that would otherwise end the night, and the runs that should give way to that.
 func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*state.Run) {
 	j, pl, r := v.Job, v.Pilot, v.Pilot.Shape.Region
@@ -83,6 +83,8 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 		}
 		if pool.Idle > 0 && v.Left > p.Weights.Trim*pool.Finish() {
 			p.trim(v, max(pool.Finish(), p.Shortest(j)))
+		} else if keep := p.TurnPiece(j.Task); j.Task.Soon() && v.Left >= max(j.Task.RunsFor(), 3*keep) {
+			p.trim(v, keep)
 		} else if pl.Reserved == nil && !j.Express && v.Left > p.Length/4 && p.holdsUp(v, p.matcher.MostUrgent(pl)) {
 			p.trim(v, 0)
 		}

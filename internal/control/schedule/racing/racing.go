@@ -78,7 +78,8 @@ func (s *Steward) raceable(v *state.Run) bool {
 // uncut reports whether v has steps left that could run side by side, and cannot give them up, since a relay started it.
 func uncut(v *state.Run) bool { return v.Job.ID.Handout != 0 && v.Job.Saves && v.Step+2 < v.Job.End }
 
-// movePays reports whether v would end sooner on another machine, by more than the move costs: on one that its region will soon have free, or one that is idle beside its inputs.
+// movePays reports whether v would end sooner on another machine, by more than the move costs: on one that is idle beside its inputs,
+// or, if its own is slow, on one that its region will soon have free.
 func (s *Steward) movePays(v *state.Run, work float64) bool {
 	const noise = 1.08 // in what is known of speeds
 	j, home := v.Job, v.Pilot.Shape.Region
@@ -88,7 +89,7 @@ func (s *Steward) movePays(v *state.Run, work float64) bool {
 	if j.Streamed != nil || !pays(fastest, home) {
 		return false
 	}
-	return (s.Width(j) < 2 || s.Slow(v.Pilot)) && pays(s.Fast(j, v.Pilot), home) && s.HasBetter(j, v.Pilot) || slices.ContainsFunc(s.Regions, func(r *state.Region) bool {
+	return s.Slow(v.Pilot) && pays(s.Fast(j, v.Pilot), home) && s.HasBetter(j, v.Pilot) || slices.ContainsFunc(s.Regions, func(r *state.Region) bool {
 		if r.Cores == r.Busy || r != home && (r.Idle() <= 0 || r.Tight() || lacking(j, r, v.Step) > 0) {
 			return false
 		}
@@ -223,7 +224,7 @@ func (s *Steward) mayStart(j *state.Job, p *state.Pilot) bool {
 func (s *Steward) Faster(j *state.Job, p *state.Pilot) *state.Pilot {
 	const margin = 1.05
 	best, home := p, p.Shape.Region
-	if !s.Planned() || j.Reserved != nil || j.Divisible() || float64(j.Feared)/s.Speed(p) < s.Weights.Straggler*s.Remaining() {
+	if !s.Planned() || j.Reserved != nil || float64(j.Feared)/s.Speed(p) < s.Weights.Straggler*s.Remaining() {
 		return p
 	}
 	for _, r := range s.Regions {

@@ -33,7 +33,6 @@ type Weights struct {
 	Bytes  float64 // how much what it reads counts toward its size, against what it computes
 	Past   float64 // what a user's past use adds to their turns, if it is the average
 	Ending float64 // the latest turn of a job that could end the night
-	Haste  float64 // the turn at which a first copy of its inputs counts double
 
 	// The order of jobs.
 	Risk     float64 // the chance of a typical job being longer than its worst
@@ -44,7 +43,6 @@ type Weights struct {
 	Yield    float64 // the regret, below zero, from which it is left to other regions
 	Leave    float64 // and from which no claim keeps it, if it is ready in one of them
 	Long     float64 // how firmly a job that needs all of a late region's time is tied to it, as a logarithm of the regret
-	Claim    float64 // and one of a task that is in turn
 	Starve   float64 // how long narrower jobs may overtake a wide one before a pilot is reserved for it
 
 	// Stragglers.
@@ -65,8 +63,8 @@ func DefaultWeights() Weights {
 		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2,
 		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 10, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
-		Risk: 0.005, Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3, Claim: 1.5,
-		Turn: 24, Bytes: 0.6, Past: 0.02, Ending: 1, Haste: 0.5, Starve: 0.4,
+		Risk: 0.005, Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3,
+		Turn: 24, Bytes: 0.6, Past: 0.02, Ending: 1, Starve: 0.4,
 		Slow: 0.85, Straggler: 0.5, Sooner: 1.2,
 		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.4,
 	}

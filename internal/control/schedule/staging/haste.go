@@ -41,12 +41,6 @@ func (p *Stager) hasteOf(j *state.Job, f *state.File) haste {
 	return h
 }
 
-// byTurn is how many times a first copy counts for its task's turn.
-func (p *Stager) byTurn(j *state.Job) float64 {
-	const soonest = 0.05
-	return 1 + p.Weights.Haste/(j.Task.Turn+soonest)
-}
-
 // firstCopy turns the plan's gain into that of completing a job in r, if it is ready nowhere.
 func (p *Stager) firstCopy(h haste, r *state.Region, gain, hunger float64) float64 {
 	j := h.job
@@ -65,9 +59,9 @@ func (p *Stager) firstCopy(h haste, r *state.Region, gain, hunger float64) float
 	return (gain*h.scale + hunger + p.impatience(j)) * near
 }
 
-// secondCopy does the same for a job that has a home. Only while links are the limit do first copies keep it waiting.
+// secondCopy does the same for a job that has a home.
 func (p *Stager) secondCopy(h haste, r *state.Region, gain float64) float64 {
-	planned := min(gain/p.Plan.Toll(h.job.Group, r.Index), 1) * p.Plan.LinkBound
+	planned := min(gain/p.Plan.Toll(h.job.Group, r.Index), 1)
 	return gain * (1 + planned*planned*h.hurry)
 }
 

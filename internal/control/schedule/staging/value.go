@@ -15,7 +15,7 @@ const outrankedBy = 8
 func (p *Stager) worth(j *state.Job) float64 {
 	worth := j.Work() * (1 + p.Weights.Late*min(p.Pressure(j), 2))
 	if j.Home == nil {
-		worth *= p.Weights.FirstCopy * p.byTurn(j)
+		worth *= p.Weights.FirstCopy
 	}
 	if j.Outranked() {
 		worth /= outrankedBy

@@ -27,8 +27,8 @@ type Task struct {
 	Begun     int // attempts
 	// LongestRun is the most that one of its jobs has been seen to compute so far.
 	LongestRun float64
-	moved      []uint32           // the last few jobs that were asked to move to a better machine
-	long       map[uint32]float32 // the lengths of jobs that have proved long and been cut, by their numbers
+	moved      []uint32 // the last few jobs that were asked to move to a better machine
+	last       *Run     // about the one of its runs that has most left
 
 	KeptUntil float64 // when its jobs may have other slots than those that its user holds
 }
@@ -215,4 +215,17 @@ func (v *Run) setLeft(left float64) {
 	left = balance.Amount(left)
 	v.Pilot.Shape.Region.running += (left - v.Left) * float64(v.Job.Need.Cores)
 	v.Left = left
+	if t := v.Job.Task; left > t.RunsFor() {
+		t.last = v
+	} else if t.last == v && left == 0 {
+		t.last = nil
+	}
+}
+
+// RunsFor is about how long t's running jobs have left.
+func (t *Task) RunsFor() float64 {
+	if t.last == nil {
+		return 0
+	}
+	return t.last.Left
 }

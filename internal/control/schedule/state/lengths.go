@@ -16,8 +16,6 @@ import (
 func (s *Grid) Whole(j *Job) float64 {
 	if j.Merge() || j.Copies() { // which says nothing of its task's jobs
 		return s.Length
-	} else if shown := j.Task.long[j.ID.Job]; shown > 0 {
-		return float64(shown)
 	}
 	return s.Forecast.Length(&j.Task.RunTimes, j.Features)
 }
@@ -150,26 +148,7 @@ func (s *Grid) Learn(v *Run, unit forecast.Shown) {
 }
 
 // Ends forgets what v has shown of its length, unless it has finished.
-func (s *Grid) Ends(v *Run) {
-	j := v.Job
-	if j.Task.RunTimes.Drop(&v.sample); j.Merge() {
-		delete(j.Task.long, j.ID.Job)
-	}
-}
-
-// mostLong bounds the long jobs that a task remembers.
-const mostLong = 4096
-
-// GivesUpSteps passes on to the rest of v's job how long that has proved to be, if it is long.
-func (s *Grid) GivesUpSteps(v *Run) {
-	j, t := v.Job, v.Job.Task
-	if whole := forecast.Extend(s.length(v, 0.5)/float64(j.Share), float64(j.Share), s.Whole(j)); whole > 1.5*s.Whole(j) && len(t.long) < mostLong {
-		if t.long == nil {
-			t.long = map[uint32]float32{}
-		}
-		t.long[j.ID.Job] = float32(whole)
-	}
-}
+func (v *Run) Ends() { v.Job.Task.RunTimes.Drop(&v.sample) }
 
 // length is the work of all v's unit that it exceeds with some chance, or with one in two is expected to have.
 func (s *Grid) length(v *Run, chance float64) float64 {
@@ -252,7 +231,7 @@ func (s *Grid) Prospect(v *Run, chance float64) Prospect {
 	p.Again, p.again = taken+p.Work, taken+p.Work
 	if (times.Finished >= forecast.Peers || times.Finished == 0) && taken > s.Config.Lease { // it may hang, and another attempt be like the others
 		median, deviation := times.Usual(j.Features)
-		if most := max(median, float64(j.Task.long[j.ID.Job])) * part * max(overdue, math.Exp(3*deviation)); taken > most {
+		if most := median * part * max(overdue, math.Exp(3*deviation)); taken > most {
 			p.Again, p.Overdue = most, taken-most
 		}
 	}

@@ -131,7 +131,7 @@ func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
 		return false
 	}
 	speed, fast := s.Speed(p), s.Fast(j, p)
-	if speed > Alike*fast {
+	if speed > Alike*fast || !s.Slow(p) && !j.moved() {
 		return false
 	}
 	length, moved := float64(j.Length), j.moved()

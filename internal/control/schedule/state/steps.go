@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"example.org/tess/internal/control/schedule/forecast"
 	"example.org/tess/internal/control/schedule/spec"
 )
 
@@ -225,10 +226,11 @@ func (j *Job) Piece(first, end uint32) spec.Job {
 // Shortest is the least run time that is worth starting a piece of j for. Someone may be waiting for a small task, and
 // its length may be a mere guess, so that goes by the job.
 func (s *Grid) Shortest(j *Job) float64 {
-	if j.Task.Small() && j.Task.RunTimes.Finished < float64(j.Task.Jobs) || j.Task.Jobs == 1 {
-		return float64(j.Whole) / 64
+	least := max(float64(j.Whole)*forecast.LeastPart, s.Weights.Shortest*s.Start)
+	if j.Task.Small() {
+		return least
 	}
-	return max(min(s.Length/16, s.Config.Lease), s.Weights.Shortest*s.Start, float64(j.Whole)/64)
+	return max(least, min(s.Length/16, s.Config.Lease))
 }
 
 // ExpectedBytes is the part of its inputs that j's own steps are for.

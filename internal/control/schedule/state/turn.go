@@ -8,7 +8,7 @@ import (
 	"example.org/tess/internal/control/schedule/balance"
 )
 
-// People wait for tasks, so each task has one turn, and slots, caches and links serve the earliest first.
+// People wait for tasks, so each task has one turn, and slots serve the earliest first.
 //
 // A turn is how long an equal share of the grid would need for what is left of the task, and of its user's smaller ones. So the parts
 // of a split task queue behind each other, and the last has the turn of the whole.
@@ -68,6 +68,12 @@ func (s *Grid) equalShare(u *User) float64 {
 // expressLimit is the core-seconds of small tasks that one user may have first in line.
 func (s *Grid) expressLimit() float64 { return max(4, s.Capacity/250) * s.Length }
 
+// slight reports whether all of t, which has waiting jobs, is little for the grid. Jobs that are first in line fetch their inputs
+// whatever those are worth, so on a small grid the last jobs of every task would fill the links.
+func (s *Grid) slight(t *Task) bool {
+	return t.Small() && t.Waiting[0].TaskWork() <= max(4, s.Capacity/50)*s.Length
+}
+
 // advanceLeads counts what u's running jobs have had in so many seconds. A lead is bounded, so that a wrong forecast is soon forgiven.
 func (s *Grid) advanceLeads(u *User, seconds float64) {
 	share, credit := s.equalShare(u), 0.0
@@ -84,6 +90,7 @@ func (s *Grid) leastWork(j *Job) float64 {
 }
 
 // sizeOf is the most that j needs of the cores, the caches or the links, in core-seconds that are as large a part of the grid's.
+// The links count only as far as they are the limit.
 func (s *Grid) sizeOf(j *Job) float64 {
 	var bytes float64
 	if s.perCore > 0 {
@@ -91,7 +98,7 @@ func (s *Grid) sizeOf(j *Job) float64 {
 	}
 	if j.Home == nil && j.Nearest != nil && len(j.Inputs) > 0 && s.rate > 0 {
 		readers := max(len(j.Inputs[0].File.Readers), 1)
-		bytes = max(bytes, float64(j.Spots[j.Nearest.Index].Lack)/float64(readers)/s.rate*s.Capacity)
+		bytes = max(bytes, float64(j.Spots[j.Nearest.Index].Lack)/float64(readers)/s.rate*s.Capacity*s.Plan.LinkBound)
 	}
 	return max(s.leastWork(j), s.Weights.Bytes*bytes)
 }
@@ -151,7 +158,7 @@ func (s *Grid) reviewTurns(u *User) {
 	for _, t := range u.queue {
 		upTo += t.left()
 		t.Turn = eased*upTo/unit + past
-		if t.express = s.Planned() && t.Small() && room > 0; t.express {
+		if t.express = s.Planned() && room > 0 && s.slight(t); t.express {
 			for _, j := range t.Waiting {
 				room -= s.leastWork(j)
 			}
@@ -165,6 +172,12 @@ func (s *Grid) reviewTurns(u *User) {
 
 // InTurn reports whether t goes before the tasks that go by fair share.
 func (s *Grid) InTurn(t *Task) bool { return t.Turn < s.Weights.Turn }
+
+// TurnPiece is the length up to which a piece holds t up by less than a cut costs. It ends with t's turn, or adds little to what t has waited already.
+func (s *Grid) TurnPiece(t *Task) float64 {
+	const leastTurn, ofWait = 0.3, 0.05
+	return max(s.Weights.Spread*max(t.Turn, leastTurn)*s.Length, 4*s.Weights.Shortest*s.Start, ofWait*(s.Now-t.Submitted))
+}
 
 // Soon reports whether t's turn is so near that its jobs should start wherever they can.
 func (t *Task) Soon() bool { return t.Turn < 2 }
