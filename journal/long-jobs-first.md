@@ -112,4 +112,4 @@ A model tester's recorded check saw the grid's typical length reach hours, where
 | A piece that ran for 3.4 s said that its job takes 20,000 s. | Its share was 0.0002, since shares go by bytes and its file was tiny. It counted as much as a whole job, and the task's later small pieces were then ignored. | Weigh each sample by its share, so that a task's mean is its time over its work. |
 | A run of 0.4 s said that its piece takes at least 1,300 s. | With `--entries`, `shown` takes the present step for one of 10,000 in a file, though a range covers many of them at once. | Extrapolate only from finished steps. |
 
-Inflated lengths may also be why real replays now cut [four to six times as many pieces](cost-of-0.9.md), but that was not tested.
+[Both rules were built](bugs/5306-seconds-forecast-as-hours.md). Inflated lengths were [not why](last-jobs.md) real replays cut four to six times as many pieces.
