@@ -49,7 +49,24 @@ Standard errors of the finish are 0.008, 0.010 and 0.027. A dash was not measure
 
 Few of these are beyond twice their error, and they were picked from about 40. Only the sum on fresh seeds, below, is evidence.
 
-RESULTS
+## The sum
+
+These are seeds 3001 to 3012, run once, against `693860c8`. Changes are paired, with their standard errors.
+
+| Row | Finish now | Change | Medium now | Change |
+|---|---|---|---|---|
+| `real` | 1.44 | −0.05 ± 0.05 | 2.98 | −0.03 ± 0.04 |
+| `heavy` | 1.30 | −0.01 ± 0.01 | 3.00 | +0.07 ± 0.06 |
+| `third-night` | 1.35 | −0.04 ± 0.02 | 2.86 | 0.00 ± 0.06 |
+| `long-jobs` | 1.28 | −0.04 ± 0.07 | 1.18 | 0.00 ± 0.01 |
+| `stampede-steps` | 1.20 | −0.07 ± 0.02 | 1.41 | 0.00 ± 0.02 |
+| `reclaim-wave` | 1.28 | −0.04 ± 0.02 | 1.08 | +0.02 ± 0.02 |
+| `night` | 1.22 | −0.03 ± 0.01 | 1.08 | +0.01 ± 0.01 |
+| `night-steps` | 1.13 | 0.00 ± 0.01 | 1.00 | **+0.03 ± 0.01** |
+| `columns` | 1.07 | −0.01 ± 0.01 | 1.06 | **+0.05 ± 0.01** |
+| `skims` | 1.10 | −0.01 ± 0.01 | 1.06 | +0.01 ± 0.01 |
+
+They made 10% fewer bindings in all, and the planner took the same time. **The worst-served user waits longer:** 13 times their ideal in place of 9 on `columns`, and about 10 to 15% more on most other rows.
 
 ## What failed
 
@@ -77,5 +94,7 @@ We traced the last jobs of 17 real nights, and the waits of those in six. All bu
 - **A site is lost** at 0.4 to 0.7, with jobs that start again. Jobs of over 0.4 that cannot leave their site are 4 to 7% of the work, so that is about what insuring all of them costs.
   A cheaper design would start again elsewhere, keep the image, and go back to it if its site returns in time. That needs two lines of saves for one job, with no race between them.
 - **A forecast is wrong by a factor of three,** and the job waits behind others in a full region. The worst case was a heavy user's jobs of two cores, which were ready at 0.23 and started at 0.85.
+
+At the full size, half of the last ten jobs also ran for hours at about 0.65 of the usual speed. Their tasks' jobs all take six hours, so probably no peer had finished to judge the machine by.
 
 Medium tasks still wait for caches and links, [as before](turns.md#what-stands-in-the-way).
