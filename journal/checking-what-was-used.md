@@ -92,6 +92,7 @@ Inputs would have to be moved to numbers of their own, which `dup2` undoes, as i
 So the cost is the stops, and above all waking an idle core of a virtual machine, which a full batch node does not have. tess's `dd` took 1.9 s/GB with the whole grid on one core. Each of its writes to `/dev/null` is a third stop, and was a fourth too.
 On the busy Xeon a program that only reads took 0.85, against 0.75 for a file that is no input and 0.62 for the trial.
 No way that stops reaches 0.5. Notifications come near, wherever the threads run, and are the next thing to build. The tracer would then read every file for the program, since a notification has no result, and share the fence's one listener.
+In the end the tracer [pins itself and a busy thread to one core](waking-cores.md#the-tracer-and-its-thread-on-one-core) instead.
 
 ### Trivial jobs
 
