@@ -186,6 +186,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [From an edit to its plot: pools](pool.md)
 - [A client for laptops: macOS and `tess://`](laptops.md)
 - [Selecting tasks by name](campaigns.md)
+- [Skims from Python, and Parquet](skims.md)
 
 ## Testing and measuring
 

@@ -37,8 +37,9 @@ On a local grid, with all cores of the machine busy with other work, three warm 
 
 No long link was tried. Up to eight ranges are on their way at once.
 
-fsspec's defaults had three ways to a silently wrong answer:
+fsspec's defaults had four ways to a silently wrong answer:
 
 - It caches one instance for the session. If that kept a dataset's version, a notebook would go on reading an old one; if not, an open file could mix two. So no instance is cached, and each keeps the versions that it first saw, also through a pickle.
+- `uproot.iterate` lists with one instance and opens each file with another, so a loop could still cross to a new version. A model tester saw that in the code. `glob` now gives names with their version.
 - `walk`, `glob` and `exists` take any `OSError` for an absent file, so a grid that was away would have shortened a list of files. Only an absent file raises one.
 - `cat_ranges` returns errors in place of bytes. Ours raises them.

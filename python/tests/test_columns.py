@@ -110,3 +110,18 @@ def test_a_map_reads_only_the_columns_that_it_uses(grid):
     assert task.result() == pytest.approx(np.random.default_rng(0).random(100_000).sum())
     attempts = json.loads(subprocess.check_output(["tess", "show", "--json", f"{task.id}.0"]))["jobs"][0]["attempts"]
     assert max(attempt["usage"]["read_bytes"] for attempt in attempts) < 4e6  # of 15 MB, and each range reads a basket
+
+
+def replaced(events):
+    return tess.Same(len(events.number) < 0)
+
+
+def calls_replaced(events):
+    return replaced(events)
+
+
+def test_a_setup_may_replace_what_the_function_calls(grid):
+    def setup():
+        calls_replaced.__globals__["replaced"] = lambda events: tess.Same("Jet_pt" in events.fields)
+
+    assert tess.map(calls_replaced, "tree", setup=setup, check=False).result() is True

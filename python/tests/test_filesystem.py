@@ -98,3 +98,16 @@ def test_a_failure_is_never_taken_for_an_absent_file(monkeypatch, tmp_path):
             ask("tree/tree/*.root")
     with pytest.raises(tess.Error):
         fs.cat_ranges(["tree/tree/part 0.root"], [0], [9])
+
+
+def test_a_loop_over_a_pattern_keeps_to_one_version(grid, tmp_path):
+    def add(value):
+        for name in "ab":
+            with uproot.recreate(tmp_path / f"{name}.root") as file:
+                file.mktree("Events", {"x": "int64"}).extend({"x": [value]})
+        subprocess.run(["tess", "dataset", "upload", "looped", *tmp_path.glob("*.root")], check=True)
+
+    add(1)
+    for events in uproot.iterate({"tess://looped/*.root": "Events"}):
+        assert events.x.tolist() == [1]
+        add(2)

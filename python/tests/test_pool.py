@@ -181,3 +181,15 @@ def test_what_a_pool_cannot_be_is_refused(grid):
             tess.Pool(**wrong)
     with tess.Pool(slots=1) as pool, pytest.raises(tess.UsageError, match=r"give memory to tess\.Pool"):
         pool.map(count, "tree", memory="2GB")
+
+
+def test_a_map_that_is_taken_up_on_a_new_grid_has_nothing_of_the_old_ones(tmp_path, archive):
+    with running(tmp_path / "old", archive):
+        old = tess.map(len, "tree", reduce=max)
+        assert old.result() > 0
+    with running(tmp_path / "new", archive):
+        script = "import tess; tess.map(len, 'tree', reduce=lambda a, b: a + b, files_per_job=1).wait()"
+        subprocess.run([sys.executable, "-c", script], check=True)
+        with pytest.raises(tess.Error, match="reduce"):  # and not the largest range, by the old map's max
+            tess.MapTask(old.id).partial()
+        assert tess.MapTask(old.id).partial(reduce=lambda a, b: a + b).value == 3800

@@ -147,6 +147,18 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             entries = [_folder(name) for name in sorted({d.rpartition("@")[0] for d in json.loads(_ask("datasets"))})]
         return entries if detail else [entry["name"] for entry in entries]
 
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        """The names have their dataset's version, since another instance may open them after a new one has come."""
+
+        def versioned(name: str) -> str:
+            dataset, slash, inner = name.partition("/")
+            return self._version(dataset) + slash + inner
+
+        found = super().glob(path, maxdepth, **options)
+        if isinstance(found, dict):
+            return {versioned(name): info | {"name": versioned(name)} for name, info in found.items()}
+        return [versioned(name) for name in found]
+
     def ukey(self, path: str) -> str:
         """Differs between a dataset's versions, so that a cache can tell a new file from an old one of its size."""
         dataset, _, inner = self.info(path)["name"].partition("/")

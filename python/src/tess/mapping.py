@@ -37,6 +37,7 @@ MOST_COLUMN_BYTES = 64 << 10
 _classes: dict[int, dict[str, type]] = {}
 _callers: dict[int, checking.Caller] = {}
 _gleanings: dict[int, Gleanings] = {}
+_submitted: dict[int, int] = {}  # tells the task of those from one of the same number on a new grid
 
 
 @dataclass
@@ -47,6 +48,7 @@ class _Joining:
     by_rules: bool = False  # whether it is known to have no reduce=, so that a session can join them
     needs: Needs = field(default_factory=Needs)  # of its merge
     task: int | None = None  # that has the joined result
+    is_known: bool = False  # whether what this session keeps under the task's number is surely of this task
 
 
 class Partial(NamedTuple, Generic[T]):
@@ -93,6 +95,14 @@ class MapTask(Task, Generic[T]):
                 joining.task = merge(self.id, join, output=RESULT, **joining.needs).id
         return self.last_id
 
+    def _forget_namesake(self) -> None:
+        if not self._joining.is_known:
+            submitted = self.status()["submitted_ms"]
+            if _submitted.get(self.id) != submitted:
+                for kept in (_classes, _callers, _gleanings):
+                    kept.pop(self.id, None)
+            _submitted[self.id], self._joining.is_known = submitted, True
+
     def _ready_id(self) -> int:
         if self.final_id != self.id and Task(self.id).status()["state"] == "done":
             self._wait(None, False, None)
@@ -134,6 +144,7 @@ class MapTask(Task, Generic[T]):
 
     def partials(self, *, reduce: Callable[[T, T], T] | None = None) -> dict[str, Partial[T]]:
         """Return the same for each dataset or variation. Raise TaskFailed if the task has failed."""
+        self._forget_namesake()
         gleanings = _gleanings.setdefault(self.id, Gleanings(self.id, self._record))
         state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
         if state == "failed":
@@ -175,6 +186,7 @@ class MapTask(Task, Generic[T]):
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
         start = time.monotonic()
         self._wait(timeout, progress, None)  # get gives the warnings
+        self._forget_namesake()
         joins_here = self._joining.by_rules and self.status()["total"] <= MOST_JOINED
         if not joins_here and self.last_id != self.final_id:  # which has just submitted the merge
             self._wait(_left(timeout, start), False, None)
@@ -267,7 +279,7 @@ def map(
         dataset: One of ROOT or Parquet files, or several. Or else give `input_task`.
         tree: The TTree or RNTuple in each ROOT file.
         columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, those that the function's
-            source names, or all if it may use others.
+            source names, or all if it may use others or has a `setup`.
             A function that reads `chunk.url` itself may ask for none, with [].
         reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative. Without it,
             histograms, Counters, sets and dictionaries join themselves, and anything else must be wrapped in
@@ -312,7 +324,7 @@ def map(
         raise UsageError('with_ and friend take a dictionary, such as {"model": "DATASET"} or {"model": task}')
     some, friends = (optional,) if isinstance(optional, str) else tuple(optional), tuple(options.get("friend", ()))
     reading = parcel.Reading(tree, names, chunk_size, starts_small, some, friends)
-    if names is None and not friends:
+    if names is None and not friends and not setup:  # which may change what the function calls
         with suppress(ImportError):  # a session may do without awkward
             from tess.columns import cuts, used_by
 
@@ -360,10 +372,12 @@ def map(
     if is_checked:
         caller.leave_fork(work, members, check)
     _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, record, reduce)
+    with suppress(Error):  # the map is submitted, whatever has become of the grid
+        _submitted[task.id] = task.status()["submitted_ms"]
     for old in [known for known in _callers.copy().values() if known.fork][:-MOST_FORKS]:
         old.release()
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery
     needs |= {"key": options["key"] + " reduce"} if "key" in options else {}
-    joining = _Joining(record, reduce is None, cast(Needs, needs))
+    joining = _Joining(record, reduce is None, cast(Needs, needs), is_known=True)
     merged = merge(task, join, output=RESULT, **joining.needs).id if delivery["deliver"] else None
     return MapTask(task.id, merged, _joining=joining)
