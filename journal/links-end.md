@@ -107,3 +107,22 @@ Valuing a file allocated for each region, and the model searched each pilot's ke
 
 ## On fresh seeds
 
+Seeds start at 7001. Both builds have the mended forecasts, and differ only in the changes that were kept.
+
+| Before, and after | Seeds | Finish (error of the difference) | Aim | Bytes on links over bytes read, % |
+|---|---|---|---|---|
+| `skims`, last commit | 12 | 1.26, **1.15** (0.02) | | 9.1, 9.1 |
+| . . . last delivery | 12 | 1.31, 1.33 (0.01) | | |
+| `heavy-night`, 8,000 slots | 5 | 1.23, 1.23 (0.01) | 1.15 | 12.2, 12.1 |
+| `real-night`, 8,000 slots | 5 | 1.48, 1.45 (0.03) | 1.2 | 12.3, 12.2 |
+| `heavy-night`, 1,000 slots | 12 | 1.29, 1.30 (0.01) | | 13.1, 13.0 |
+| Its third night | 12 | 1.38, 1.41 (0.02) | 1.28 | 20.5, 20.4 |
+
+**Only `skims` ends sooner.** The links carry a hundredth less, which is too little to show in the finish or in a replay, and none was run. On the trial seeds no other row of `quick` moved beyond its noise; `long-jobs` had only five.
+Most of the third night's difference is seed 7008, where origins had to send 22% more that night. On the other 23 trial and fresh seeds they sent 5% less to 2% more. It was not traced.
+
+## What stands in the way
+
+- **The first night.** The links end at about 1.15, and no planner that cannot see the future gets under about 1.09. Rounding to blocks costs 0.05, which is as much as all that is left to the planner.
+- **The third night** is bound by the slots, and not by the links. Nine tenths of its work is done at 1.20, with slots waiting for caches an eighth of the time. At 1,000 slots a region has three caches, so much of that is plain queueing.
+- **`columns`** stays at 1.09. Its first copies alone take 0.95, second copies 0.07, and links wait for a mirror for 0.02.
