@@ -20,7 +20,7 @@ type call struct {
 	scope scope // which must be asked for
 	// awaits is set for those that may wait for the socket in their first argument.
 	awaits readiness
-	// parts is set for those that show a thread's cores, or hand them on: see together.
+	// parts is set for those that show, set or hand on a thread's cores: see together.
 	parts bool
 	// enter, if set, runs before the call, and reports whether its result matters.
 	enter func(*tracer, *thread) bool
@@ -97,7 +97,7 @@ func (t *tracer) called(th *thread) bool {
 		t.abandon()
 	}
 	if int(info.index) >= len(calls()) || calls()[info.index].parts {
-		t.together.part()
+		t.together.asks(th.id)
 	}
 	if err == nil && t.Companion != nil && !t.accompany(th, info, seccomp.Narrow(info.arch)) {
 		return true

@@ -32,7 +32,7 @@ func debuggerCalls() (all []call) {
 		{names: strings.Fields("ptrace"), when: request(unix.PTRACE_SEIZE), enter: (*tracer).attaches},
 		{names: strings.Fields("ptrace"), when: request(unix.PTRACE_DETACH), leave: (*tracer).detached},
 		// LeakSanitizer's debugger hides itself from tracers.
-		{names: strings.Fields("clone"), when: []seccomp.Test{seccomp.Has(0, unix.CLONE_UNTRACED)}, enter: (*tracer).debugs},
+		{names: strings.Fields("clone"), when: []seccomp.Test{seccomp.Has(0, unix.CLONE_UNTRACED)}, parts: true, enter: (*tracer).debugs},
 	}
 }
 

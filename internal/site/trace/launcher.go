@@ -22,6 +22,9 @@ type launcher struct {
 	start   *step
 }
 
+// launchersMark, in an argument that its flags leave unused, lets a launcher's clone pass the filter. It has no tracer to stop for.
+const launchersMark = 0x74657373
+
 //nolint:gochecknoglobals // they belong to the one thread that calls Start
 var launchers = map[scope]*launcher{}
 
@@ -59,7 +62,7 @@ func newLauncher(filter *unix.SockFprog) (_ *launcher, err error) {
 	l.add(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.Flags, address(&l.script, filter))
 	wait := l.add(unix.SYS_RECVFROM, socket, letter, 1, unwatched)
 	wait.ifZero = l.giveUp
-	l.start = l.try(unix.SYS_CLONE, asChild)
+	l.start = l.try(unix.SYS_CLONE, asChild, 0, launchersMark)
 	l.add(unix.SYS_SENDTO, socket, letter, 1, unix.MSG_DONTWAIT).then(wait)
 	if l.thread, err = spawn(asThread, l.steps[0]); err != nil {
 		l.close()

@@ -104,8 +104,9 @@ func limitCalls() []call {
 	return []call{
 		{names: strings.Fields("mmap mmap2 mremap"), scope: scope{maps: true}, leave: on(unix.ENOMEM, (*tracer).noMemory)},
 		{names: strings.Fields("pipe pipe2 socket socketpair accept accept4 dup eventfd2 epoll_create1 memfd_create"), leave: on(unix.EMFILE, (*tracer).noFile)},
-		{names: strings.Fields("fork vfork clone3"), leave: noProcess},
-		{names: strings.Fields("clone"), when: []seccomp.Test{seccomp.Not(seccomp.Is(0, uint32(asChild)))}, leave: noProcess}, // a launcher has no tracer
+		{names: strings.Fields("fork vfork clone3"), parts: true, leave: noProcess},
+		{names: strings.Fields("clone"), when: []seccomp.Test{seccomp.Not(seccomp.Is(0, uint32(asChild)))}, parts: true, leave: noProcess},
+		{names: strings.Fields("clone"), when: []seccomp.Test{seccomp.Not(seccomp.Is(2, launchersMark))}, parts: true, leave: noProcess},
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 // several times what the stop does. So while one thread makes call after call, it and the tracer are pinned together, to one core.
 //
 // They part at any other thread's stop, at any stop that is not for a call, and after longestPin, so that a thread which has gone on
-// to compute is soon free again. The invariant: no call tells a program of the pin, and no new thread runs with a copy of it. So they part
-// too before a call that shows or hands on a thread's cores. A clone has no stop before it, and its child is unpinned before it first runs.
-// Only a thread's status in /proc can show the pin, to a program that has opened that many calls before.
+// to compute is soon free again. The invariant: no call tells a program of the pin, is undone by its end, or hands on a copy of it.
+// So nothing is pinned from the stop before a call that shows, sets or hands on any thread's cores, until its caller's next stop.
+// A status in /proc shows them at any later read, so nothing is pinned again once the program has opened one.
 // journal/waking-cores.md has the measurements.
 
 const (
@@ -25,28 +25,28 @@ const (
 	longestPin = 20 * time.Millisecond
 )
 
-// A pin is a thread's one core, and the cores that it had before.
-type pin struct{ core, before unix.CPUSet }
-
 // together is a tracer's knowledge of pins. It belongs to the tracer's thread, but for what mu guards.
 type together struct {
 	last    int // the thread that has stopped last
 	lastAt  time.Time
 	inARow  int
-	mayCopy map[int]pin // by thread: the pin with which it was let go, until its next stop
+	asking  map[int]bool // the threads that may be in such a call
+	watched bool         // the program may have a status open
 
 	mu     sync.Mutex
 	pinned map[int]unix.CPUSet // that thread and the tracer's, with the cores that each had before; or empty
+	core   unix.CPUSet
 	expiry *time.Timer
 }
 
 func togetherCalls() []call {
-	return []call{{names: strings.Fields("sched_getaffinity sched_setaffinity"), parts: true}}
+	return []call{{names: strings.Fields("sched_getaffinity sched_setaffinity"), parts: true, leave: func(*tracer, *thread, int64) {}}} // that stop lets pins go on
 }
 
 // stops comes first at each stop of a thread.
 func (g *together) stops(id int, atCall bool) {
 	now := time.Now()
+	delete(g.asking, id)
 	if id != g.last || !atCall {
 		g.part()
 	} else if g.inARow++; now.Sub(g.lastAt) > soon {
@@ -61,7 +61,7 @@ func (g *together) goesOn(id int) {
 	defer g.mu.Unlock()
 	if len(g.pinned) > 0 {
 		g.inARow = 0 // so that the kernel can move them before the next pin
-	} else if delete(g.mayCopy, id); g.inARow >= stopsToPin {
+	} else if g.inARow >= stopsToPin && len(g.asking) == 0 && !g.watched {
 		g.join(id)
 	}
 }
@@ -70,26 +70,32 @@ func (g *together) goesOn(id int) {
 func (g *together) join(id int) {
 	g.inARow = 0
 	var core uint32
-	var own unix.CPUSet
-	var p pin
+	var own, before unix.CPUSet
 	_, _, errno := unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
-	if errno != 0 || unix.SchedGetaffinity(0, &own) != nil || unix.SchedGetaffinity(id, &p.before) != nil || p.before.Count() == 0 || own.Count() == 1 {
+	if errno != 0 || unix.SchedGetaffinity(0, &own) != nil || unix.SchedGetaffinity(id, &before) != nil || before.Count() == 0 || own.Count() == 1 {
 		return
 	}
-	for !p.before.IsSet(int(core)) { // the program may have been given fewer
+	for !before.IsSet(int(core)) { // the program may have been given fewer
 		core = (core + 1) % uint32(8*unsafe.Sizeof(own))
 	}
-	if p.core.Set(int(core)); !own.IsSet(int(core)) || unix.SchedSetaffinity(id, &p.core) != nil {
+	g.core.Zero()
+	if g.core.Set(int(core)); !own.IsSet(int(core)) || unix.SchedSetaffinity(id, &g.core) != nil {
 		return
 	}
-	_ = unix.SchedSetaffinity(0, &p.core)
-	g.pinned, g.mayCopy[id] = map[int]unix.CPUSet{id: p.before, unix.Gettid(): own}, p
+	_ = unix.SchedSetaffinity(0, &g.core)
+	g.pinned = map[int]unix.CPUSet{id: before, unix.Gettid(): own}
 	g.expiry = time.AfterFunc(longestPin, g.unpin)
 }
 
 func (g *together) gone(id int) {
 	g.part()
-	delete(g.mayCopy, id)
+	delete(g.asking, id)
+}
+
+// asks comes before a call that shows, sets or hands on a thread's cores.
+func (g *together) asks(id int) {
+	g.part()
+	g.asking[id] = true
 }
 
 func (g *together) part() {
@@ -101,26 +107,24 @@ func (g *together) part() {
 func (g *together) unpin() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for id, before := range g.pinned {
+	for id, cores := range g.pinned {
 		g.expiry.Stop()
-		_ = unix.SchedSetaffinity(id, &before) // it may have ended
+		var now unix.CPUSet
+		if unix.SchedGetaffinity(id, &now) == nil && now != g.core { // the site has moved it meanwhile
+			cores = now
+		}
+		_ = unix.SchedSetaffinity(id, &cores) // it may have ended
 	}
 	g.pinned = nil
 }
 
-// born unpins a thread that has yet to run, if its maker was pinned. It comes at the first stop of either.
-func (g *together) born(id int) {
-	for _, p := range g.mayCopy {
-		var now unix.CPUSet
-		if unix.SchedGetaffinity(id, &now) == nil && now == p.core {
-			_ = unix.SchedSetaffinity(id, &p.before) // likewise
-		}
-	}
-}
-
 // opened follows a call that has opened a file. A thread's status in /proc lists its cores.
 func (g *together) opened(th *thread, fd int) {
-	if strings.HasSuffix(th.file(fd), "/status") {
+	if g.watched {
+		return
+	}
+	if file := th.file(fd); file == "" || strings.HasSuffix(file, "/status") {
+		g.watched = true
 		g.part()
 	}
 }

@@ -72,7 +72,7 @@ type thread struct {
 func newTracer(opts Options, p Program) *tracer {
 	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
 	t.scope = scope{sleeps: opts.Companion != nil, objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA), inputs: opts.Sums != "", clones: mayClone(p.Dir)}
-	t.began, t.places, t.together.mayCopy = time.Now(), map[string]*placeState{}, map[int]pin{}
+	t.began, t.places, t.together.asking = time.Now(), map[string]*placeState{}, map[int]bool{}
 	t.findSoftware()
 	for _, name := range opts.Searched {
 		t.follow(t.self, name, true)
@@ -130,7 +130,6 @@ func (t *tracer) meet(id int) *thread {
 	if th == nil {
 		th = &thread{id: id}
 		t.threads[id] = th
-		t.together.born(id)
 		if !errors.Is(unix.Tgkill(id, id, 0), unix.ESRCH) {
 			th.process = t.newProcess(id)
 		}
@@ -165,8 +164,6 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 		}
 	case event == unix.PTRACE_EVENT_FORK || event == unix.PTRACE_EVENT_VFORK:
 		t.forked(th, event == unix.PTRACE_EVENT_VFORK)
-	case event == unix.PTRACE_EVENT_CLONE:
-		t.cloned(th)
 	case event == unix.PTRACE_EVENT_EXEC:
 		t.replaced(th)
 	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP:
@@ -206,14 +203,6 @@ func (t *tracer) forked(parent *thread, waits bool) {
 	}
 }
 
-// cloned unpins a new thread, unless that has stopped before its maker.
-func (t *tracer) cloned(maker *thread) {
-	var child uint64
-	if len(t.together.mayCopy) > 0 && fetch(unix.PTRACE_GETEVENTMSG, maker.id, 0, &child) == nil && t.threads[int(child)] == nil {
-		t.together.born(int(child))
-	}
-}
-
 // replaced follows an exec, in which any thread may have become its process's first.
 func (t *tracer) replaced(th *thread) {
 	var former uint64
@@ -221,6 +210,7 @@ func (t *tracer) replaced(th *thread) {
 	if fetch(unix.PTRACE_GETEVENTMSG, th.id, 0, &former) == nil && int(former) != th.id && t.threads[int(former)] != nil {
 		caller = t.threads[int(former)]
 		delete(t.threads, caller.id)
+		t.together.gone(caller.id)
 	}
 	if t.record(found, caller.name); t.ledger != nil { // the kernel opens a script's interpreter, and makes that the first argument
 		args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", th.id))
