@@ -37,3 +37,16 @@ func (h *Hours) Verdict(human func(seconds float64) string) string {
 	}
 	return text + ". The limit was " + h.GetLimit().GetText() + "."
 }
+
+// Add adds times as much as o has to w.
+func (w *FetchWaits) Add(o *FetchWaits, times float64) {
+	w.CappedS += times * o.GetCappedS()
+	w.OfOrigins, w.OriginsQueuedS = w.OfOrigins+times*o.GetOfOrigins(), w.OriginsQueuedS+times*o.GetOriginsQueuedS()
+	w.OfOthers, w.OthersQueuedS = w.OfOthers+times*o.GetOfOthers(), w.OthersQueuedS+times*o.GetOthersQueuedS()
+}
+
+// Split divides the wait of a fetch from an origin. All fetches share the link, so a queue that the others stood in too is the link's.
+func (w *FetchWaits) Split() (linkS, originS float64) {
+	shared := w.GetOthersQueuedS() / max(w.GetOfOthers(), 1)
+	return w.GetCappedS()/max(w.GetOfOrigins()+w.GetOfOthers(), 1) + shared, max(w.GetOriginsQueuedS()/max(w.GetOfOrigins(), 1)-shared, 0)
+}

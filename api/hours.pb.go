@@ -468,8 +468,8 @@ type RegionHours struct {
 	LentCoreS           float64                `protobuf:"fixed64,5,opt,name=lent_core_s,json=lentCoreS,proto3" json:"lent_core_s,omitempty"`
 	RunningCoreS        float64                `protobuf:"fixed64,6,opt,name=running_core_s,json=runningCoreS,proto3" json:"running_core_s,omitempty"`
 	BestServedBytesPerS float64                `protobuf:"fixed64,7,opt,name=best_served_bytes_per_s,json=bestServedBytesPerS,proto3" json:"best_served_bytes_per_s,omitempty"` // over any tenth of the period
-	CappedS             float64                `protobuf:"fixed64,8,opt,name=capped_s,json=cappedS,proto3" json:"capped_s,omitempty"`                                           // for which fetches were held to the link's rate in the layout
-	QueuedS             float64                `protobuf:"fixed64,9,opt,name=queued_s,json=queuedS,proto3" json:"queued_s,omitempty"`                                           // for which they then queued at their source, or on the way in
+	LinkWaitS           float64                `protobuf:"fixed64,8,opt,name=link_wait_s,json=linkWaitS,proto3" json:"link_wait_s,omitempty"`                                   // of a fetch, on average
+	OriginWaitS         float64                `protobuf:"fixed64,9,opt,name=origin_wait_s,json=originWaitS,proto3" json:"origin_wait_s,omitempty"`                             // what one from an origin waited besides
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -553,16 +553,16 @@ func (x *RegionHours) GetBestServedBytesPerS() float64 {
 	return 0
 }
 
-func (x *RegionHours) GetCappedS() float64 {
+func (x *RegionHours) GetLinkWaitS() float64 {
 	if x != nil {
-		return x.CappedS
+		return x.LinkWaitS
 	}
 	return 0
 }
 
-func (x *RegionHours) GetQueuedS() float64 {
+func (x *RegionHours) GetOriginWaitS() float64 {
 	if x != nil {
-		return x.QueuedS
+		return x.OriginWaitS
 	}
 	return 0
 }
@@ -755,7 +755,7 @@ const file_api_hours_proto_rawDesc = "" +
 	"\n" +
 	"CoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xba\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc8\x02\n" +
 	"\vRegionHours\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfetched_bytes\x18\x02 \x01(\x01R\ffetchedBytes\x12\x1d\n" +
@@ -764,9 +764,9 @@ const file_api_hours_proto_rawDesc = "" +
 	"\fserved_bytes\x18\x04 \x01(\x01R\vservedBytes\x12\x1e\n" +
 	"\vlent_core_s\x18\x05 \x01(\x01R\tlentCoreS\x12$\n" +
 	"\x0erunning_core_s\x18\x06 \x01(\x01R\frunningCoreS\x124\n" +
-	"\x17best_served_bytes_per_s\x18\a \x01(\x01R\x13bestServedBytesPerS\x12\x19\n" +
-	"\bcapped_s\x18\b \x01(\x01R\acappedS\x12\x19\n" +
-	"\bqueued_s\x18\t \x01(\x01R\aqueuedS\"i\n" +
+	"\x17best_served_bytes_per_s\x18\a \x01(\x01R\x13bestServedBytesPerS\x12\x1e\n" +
+	"\vlink_wait_s\x18\b \x01(\x01R\tlinkWaitS\x12\"\n" +
+	"\rorigin_wait_s\x18\t \x01(\x01R\voriginWaitS\"i\n" +
 	"\vOriginHours\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

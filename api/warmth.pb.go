@@ -604,6 +604,83 @@ func (x *Staged) GetBytes() int64 {
 }
 
 // CacheStats counts from the cache's first start.
+// FetchWaits adds up how long fetches waited for their first bytes: for the link's cap, and then in queues at their source or on the way in.
+type FetchWaits struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CappedS        float64                `protobuf:"fixed64,1,opt,name=capped_s,json=cappedS,proto3" json:"capped_s,omitempty"`
+	OfOrigins      float64                `protobuf:"fixed64,2,opt,name=of_origins,json=ofOrigins,proto3" json:"of_origins,omitempty"` // fetches
+	OriginsQueuedS float64                `protobuf:"fixed64,3,opt,name=origins_queued_s,json=originsQueuedS,proto3" json:"origins_queued_s,omitempty"`
+	OfOthers       float64                `protobuf:"fixed64,4,opt,name=of_others,json=ofOthers,proto3" json:"of_others,omitempty"` // from other regions' caches, and from stores
+	OthersQueuedS  float64                `protobuf:"fixed64,5,opt,name=others_queued_s,json=othersQueuedS,proto3" json:"others_queued_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FetchWaits) Reset() {
+	*x = FetchWaits{}
+	mi := &file_api_warmth_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchWaits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchWaits) ProtoMessage() {}
+
+func (x *FetchWaits) ProtoReflect() protoreflect.Message {
+	mi := &file_api_warmth_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchWaits.ProtoReflect.Descriptor instead.
+func (*FetchWaits) Descriptor() ([]byte, []int) {
+	return file_api_warmth_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FetchWaits) GetCappedS() float64 {
+	if x != nil {
+		return x.CappedS
+	}
+	return 0
+}
+
+func (x *FetchWaits) GetOfOrigins() float64 {
+	if x != nil {
+		return x.OfOrigins
+	}
+	return 0
+}
+
+func (x *FetchWaits) GetOriginsQueuedS() float64 {
+	if x != nil {
+		return x.OriginsQueuedS
+	}
+	return 0
+}
+
+func (x *FetchWaits) GetOfOthers() float64 {
+	if x != nil {
+		return x.OfOthers
+	}
+	return 0
+}
+
+func (x *FetchWaits) GetOthersQueuedS() float64 {
+	if x != nil {
+		return x.OthersQueuedS
+	}
+	return 0
+}
+
 type CacheStats struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	CapacityBytes      int64                  `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
@@ -611,26 +688,24 @@ type CacheStats struct {
 	OriginBytes        int64                  `protobuf:"varint,3,opt,name=origin_bytes,json=originBytes,proto3" json:"origin_bytes,omitempty"`
 	StagedBytes        int64                  `protobuf:"varint,4,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"` // of origin_bytes, those fetched on orders
 	ServedBytes        int64                  `protobuf:"varint,5,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
-	FetchingS          float64                `protobuf:"fixed64,6,opt,name=fetching_s,json=fetchingS,proto3" json:"fetching_s,omitempty"`                             // time with a fetch in flight
-	DemandBacklogBytes int64                  `protobuf:"varint,7,opt,name=demand_backlog_bytes,json=demandBacklogBytes,proto3" json:"demand_backlog_bytes,omitempty"` // that readers wait for now
-	RegionBytes        int64                  `protobuf:"varint,8,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`                        // fetched from other regions' caches; not among origin_bytes
-	LentBytes          int64                  `protobuf:"varint,9,opt,name=lent_bytes,json=lentBytes,proto3" json:"lent_bytes,omitempty"`                              // sent to other regions' caches; not among served_bytes
-	RoomBytes          int64                  `protobuf:"varint,10,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`                             // of files that it can hold beside its checkpoints
-	PinnableBytes      int64                  `protobuf:"varint,11,opt,name=pinnable_bytes,json=pinnableBytes,proto3" json:"pinnable_bytes,omitempty"`                 // the same, were checkpoints to take all that they may
-	RoundTripS         float64                `protobuf:"fixed64,12,opt,name=round_trip_s,json=roundTripS,proto3" json:"round_trip_s,omitempty"`                       // the longest to a server that it lately fetched from; 0 if unknown
-	ServeBytesPerS     float64                `protobuf:"fixed64,20,opt,name=serve_bytes_per_s,json=serveBytesPerS,proto3" json:"serve_bytes_per_s,omitempty"`         // the most that it can send to readers, as it has measured; 0 if unknown
-	ServeLoad          float64                `protobuf:"fixed64,21,opt,name=serve_load,json=serveLoad,proto3" json:"serve_load,omitempty"`                            // the share of that which readers have lately taken
-	// Since it started: the time for which its fetches were held by the link's cap, and for which they then queued at their source or on the way in.
-	CappedS       float64          `protobuf:"fixed64,22,opt,name=capped_s,json=cappedS,proto3" json:"capped_s,omitempty"`
-	QueuedS       float64          `protobuf:"fixed64,23,opt,name=queued_s,json=queuedS,proto3" json:"queued_s,omitempty"`
-	ByOrigin      map[string]int64 `protobuf:"bytes,24,rep,name=by_origin,json=byOrigin,proto3" json:"by_origin,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // origin_bytes since it started
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FetchingS          float64                `protobuf:"fixed64,6,opt,name=fetching_s,json=fetchingS,proto3" json:"fetching_s,omitempty"`                                                                        // time with a fetch in flight
+	DemandBacklogBytes int64                  `protobuf:"varint,7,opt,name=demand_backlog_bytes,json=demandBacklogBytes,proto3" json:"demand_backlog_bytes,omitempty"`                                            // that readers wait for now
+	RegionBytes        int64                  `protobuf:"varint,8,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`                                                                   // fetched from other regions' caches; not among origin_bytes
+	LentBytes          int64                  `protobuf:"varint,9,opt,name=lent_bytes,json=lentBytes,proto3" json:"lent_bytes,omitempty"`                                                                         // sent to other regions' caches; not among served_bytes
+	RoomBytes          int64                  `protobuf:"varint,10,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`                                                                        // of files that it can hold beside its checkpoints
+	PinnableBytes      int64                  `protobuf:"varint,11,opt,name=pinnable_bytes,json=pinnableBytes,proto3" json:"pinnable_bytes,omitempty"`                                                            // the same, were checkpoints to take all that they may
+	RoundTripS         float64                `protobuf:"fixed64,12,opt,name=round_trip_s,json=roundTripS,proto3" json:"round_trip_s,omitempty"`                                                                  // the longest to a server that it lately fetched from; 0 if unknown
+	ServeBytesPerS     float64                `protobuf:"fixed64,20,opt,name=serve_bytes_per_s,json=serveBytesPerS,proto3" json:"serve_bytes_per_s,omitempty"`                                                    // the most that it can send to readers, as it has measured; 0 if unknown
+	ServeLoad          float64                `protobuf:"fixed64,21,opt,name=serve_load,json=serveLoad,proto3" json:"serve_load,omitempty"`                                                                       // the share of that which readers have lately taken
+	Waits              *FetchWaits            `protobuf:"bytes,25,opt,name=waits,proto3" json:"waits,omitempty"`                                                                                                  // since it started
+	ByOrigin           map[string]int64       `protobuf:"bytes,24,rep,name=by_origin,json=byOrigin,proto3" json:"by_origin,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // origin_bytes since it started
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CacheStats) Reset() {
 	*x = CacheStats{}
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +717,7 @@ func (x *CacheStats) String() string {
 func (*CacheStats) ProtoMessage() {}
 
 func (x *CacheStats) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +730,7 @@ func (x *CacheStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheStats.ProtoReflect.Descriptor instead.
 func (*CacheStats) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{7}
+	return file_api_warmth_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CacheStats) GetCapacityBytes() int64 {
@@ -756,18 +831,11 @@ func (x *CacheStats) GetServeLoad() float64 {
 	return 0
 }
 
-func (x *CacheStats) GetCappedS() float64 {
+func (x *CacheStats) GetWaits() *FetchWaits {
 	if x != nil {
-		return x.CappedS
+		return x.Waits
 	}
-	return 0
-}
-
-func (x *CacheStats) GetQueuedS() float64 {
-	if x != nil {
-		return x.QueuedS
-	}
-	return 0
+	return nil
 }
 
 func (x *CacheStats) GetByOrigin() map[string]int64 {
@@ -789,7 +857,7 @@ type Unavailable struct {
 
 func (x *Unavailable) Reset() {
 	*x = Unavailable{}
-	mi := &file_api_warmth_proto_msgTypes[8]
+	mi := &file_api_warmth_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +869,7 @@ func (x *Unavailable) String() string {
 func (*Unavailable) ProtoMessage() {}
 
 func (x *Unavailable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[8]
+	mi := &file_api_warmth_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +882,7 @@ func (x *Unavailable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unavailable.ProtoReflect.Descriptor instead.
 func (*Unavailable) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{8}
+	return file_api_warmth_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unavailable) GetFile() uint64 {
@@ -851,7 +919,7 @@ type TellResponse struct {
 
 func (x *TellResponse) Reset() {
 	*x = TellResponse{}
-	mi := &file_api_warmth_proto_msgTypes[9]
+	mi := &file_api_warmth_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +931,7 @@ func (x *TellResponse) String() string {
 func (*TellResponse) ProtoMessage() {}
 
 func (x *TellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[9]
+	mi := &file_api_warmth_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +944,7 @@ func (x *TellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellResponse.ProtoReflect.Descriptor instead.
 func (*TellResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{9}
+	return file_api_warmth_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TellResponse) GetNeedSnapshot() bool {
@@ -919,7 +987,7 @@ type OrdersRequest struct {
 
 func (x *OrdersRequest) Reset() {
 	*x = OrdersRequest{}
-	mi := &file_api_warmth_proto_msgTypes[10]
+	mi := &file_api_warmth_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +999,7 @@ func (x *OrdersRequest) String() string {
 func (*OrdersRequest) ProtoMessage() {}
 
 func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[10]
+	mi := &file_api_warmth_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1012,7 @@ func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersRequest.ProtoReflect.Descriptor instead.
 func (*OrdersRequest) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{10}
+	return file_api_warmth_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OrdersRequest) GetIncarnation() uint64 {
@@ -993,7 +1061,7 @@ type OrdersResponse struct {
 
 func (x *OrdersResponse) Reset() {
 	*x = OrdersResponse{}
-	mi := &file_api_warmth_proto_msgTypes[11]
+	mi := &file_api_warmth_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1073,7 @@ func (x *OrdersResponse) String() string {
 func (*OrdersResponse) ProtoMessage() {}
 
 func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[11]
+	mi := &file_api_warmth_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1086,7 @@ func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersResponse.ProtoReflect.Descriptor instead.
 func (*OrdersResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{11}
+	return file_api_warmth_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OrdersResponse) GetGeneration() uint64 {
@@ -1100,7 +1168,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_api_warmth_proto_msgTypes[12]
+	mi := &file_api_warmth_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1180,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[12]
+	mi := &file_api_warmth_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1193,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{12}
+	return file_api_warmth_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stage) GetFile() *File {
@@ -1166,7 +1234,7 @@ type Ranked struct {
 
 func (x *Ranked) Reset() {
 	*x = Ranked{}
-	mi := &file_api_warmth_proto_msgTypes[13]
+	mi := &file_api_warmth_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1246,7 @@ func (x *Ranked) String() string {
 func (*Ranked) ProtoMessage() {}
 
 func (x *Ranked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[13]
+	mi := &file_api_warmth_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1259,7 @@ func (x *Ranked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ranked.ProtoReflect.Descriptor instead.
 func (*Ranked) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{13}
+	return file_api_warmth_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ranked) GetFile() uint64 {
@@ -1256,7 +1324,15 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\x06R\x05parts\x12\x13\n" +
 	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xb3\x05\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xb5\x01\n" +
+	"\n" +
+	"FetchWaits\x12\x19\n" +
+	"\bcapped_s\x18\x01 \x01(\x01R\acappedS\x12\x1d\n" +
+	"\n" +
+	"of_origins\x18\x02 \x01(\x01R\tofOrigins\x12(\n" +
+	"\x10origins_queued_s\x18\x03 \x01(\x01R\x0eoriginsQueuedS\x12\x1b\n" +
+	"\tof_others\x18\x04 \x01(\x01R\bofOthers\x12&\n" +
+	"\x0fothers_queued_s\x18\x05 \x01(\x01R\rothersQueuedS\"\xa8\x05\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1279,9 +1355,8 @@ const file_api_warmth_proto_rawDesc = "" +
 	"roundTripS\x12)\n" +
 	"\x11serve_bytes_per_s\x18\x14 \x01(\x01R\x0eserveBytesPerS\x12\x1d\n" +
 	"\n" +
-	"serve_load\x18\x15 \x01(\x01R\tserveLoad\x12\x19\n" +
-	"\bcapped_s\x18\x16 \x01(\x01R\acappedS\x12\x19\n" +
-	"\bqueued_s\x18\x17 \x01(\x01R\aqueuedS\x12>\n" +
+	"serve_load\x18\x15 \x01(\x01R\tserveLoad\x12)\n" +
+	"\x05waits\x18\x19 \x01(\v2\x13.tess.v1.FetchWaitsR\x05waits\x12>\n" +
 	"\tby_origin\x18\x18 \x03(\v2!.tess.v1.CacheStats.ByOriginEntryR\bbyOrigin\x1a;\n" +
 	"\rByOriginEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1354,7 +1429,7 @@ func file_api_warmth_proto_rawDescGZIP() []byte {
 }
 
 var file_api_warmth_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_warmth_proto_goTypes = []any{
 	(Rank)(0),              // 0: tess.v1.Rank
 	(*HandedRequest)(nil),  // 1: tess.v1.HandedRequest
@@ -1364,41 +1439,43 @@ var file_api_warmth_proto_goTypes = []any{
 	(*Sparse)(nil),         // 5: tess.v1.Sparse
 	(*Measured)(nil),       // 6: tess.v1.Measured
 	(*Staged)(nil),         // 7: tess.v1.Staged
-	(*CacheStats)(nil),     // 8: tess.v1.CacheStats
-	(*Unavailable)(nil),    // 9: tess.v1.Unavailable
-	(*TellResponse)(nil),   // 10: tess.v1.TellResponse
-	(*OrdersRequest)(nil),  // 11: tess.v1.OrdersRequest
-	(*OrdersResponse)(nil), // 12: tess.v1.OrdersResponse
-	(*Stage)(nil),          // 13: tess.v1.Stage
-	(*Ranked)(nil),         // 14: tess.v1.Ranked
-	nil,                    // 15: tess.v1.CacheStats.ByOriginEntry
-	(*Selection)(nil),      // 16: tess.v1.Selection
-	(*File)(nil),           // 17: tess.v1.File
+	(*FetchWaits)(nil),     // 8: tess.v1.FetchWaits
+	(*CacheStats)(nil),     // 9: tess.v1.CacheStats
+	(*Unavailable)(nil),    // 10: tess.v1.Unavailable
+	(*TellResponse)(nil),   // 11: tess.v1.TellResponse
+	(*OrdersRequest)(nil),  // 12: tess.v1.OrdersRequest
+	(*OrdersResponse)(nil), // 13: tess.v1.OrdersResponse
+	(*Stage)(nil),          // 14: tess.v1.Stage
+	(*Ranked)(nil),         // 15: tess.v1.Ranked
+	nil,                    // 16: tess.v1.CacheStats.ByOriginEntry
+	(*Selection)(nil),      // 17: tess.v1.Selection
+	(*File)(nil),           // 18: tess.v1.File
 }
 var file_api_warmth_proto_depIdxs = []int32{
-	8,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
-	9,  // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
+	9,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
+	10, // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
 	7,  // 2: tess.v1.TellRequest.staged:type_name -> tess.v1.Staged
-	9,  // 3: tess.v1.TellRequest.failing:type_name -> tess.v1.Unavailable
+	10, // 3: tess.v1.TellRequest.failing:type_name -> tess.v1.Unavailable
 	5,  // 4: tess.v1.TellRequest.sparse:type_name -> tess.v1.Sparse
 	6,  // 5: tess.v1.TellRequest.measured:type_name -> tess.v1.Measured
-	15, // 6: tess.v1.CacheStats.by_origin:type_name -> tess.v1.CacheStats.ByOriginEntry
-	13, // 7: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
-	14, // 8: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
-	16, // 9: tess.v1.OrdersResponse.selections:type_name -> tess.v1.Selection
-	17, // 10: tess.v1.Stage.file:type_name -> tess.v1.File
-	0,  // 11: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
-	4,  // 12: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
-	11, // 13: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
-	1,  // 14: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
-	10, // 15: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
-	12, // 16: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
-	2,  // 17: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 6: tess.v1.CacheStats.waits:type_name -> tess.v1.FetchWaits
+	16, // 7: tess.v1.CacheStats.by_origin:type_name -> tess.v1.CacheStats.ByOriginEntry
+	14, // 8: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
+	15, // 9: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
+	17, // 10: tess.v1.OrdersResponse.selections:type_name -> tess.v1.Selection
+	18, // 11: tess.v1.Stage.file:type_name -> tess.v1.File
+	0,  // 12: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
+	4,  // 13: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
+	12, // 14: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
+	1,  // 15: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
+	11, // 16: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
+	13, // 17: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
+	2,  // 18: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_warmth_proto_init() }
@@ -1413,7 +1490,7 @@ func file_api_warmth_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_warmth_proto_rawDesc), len(file_api_warmth_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -60,10 +60,10 @@ func printHours(w io.Writer, h *api.Hours) error {
 		out.row(b.GetResource(), human(b.GetSeconds()), b.GetText())
 	}
 	out.row()
-	out.row("REGION", "CORES", "RUNNING", "LINK IN USE", "WAITS AT ITS CAP", "FETCHED", "SERVED")
+	out.row("REGION", "CORES", "RUNNING", "LINK IN USE", "A FETCH WAITS FOR IT", "AND AT ORIGINS", "FETCHED", "SERVED")
 	for _, r := range h.GetRegions() {
 		out.row(r.GetName(), fmt.Sprintf("%.0f", r.GetLentCoreS()/h.GetTakenS()), share(r.GetRunningCoreS(), r.GetLentCoreS()),
-			share(r.GetFetchedBytes(), r.GetLinkBytes()), share(r.GetCappedS(), r.GetCappedS()+r.GetQueuedS()), humanBytes(int64(r.GetFetchedBytes())), humanBytes(int64(r.GetServedBytes())))
+			share(r.GetFetchedBytes(), r.GetLinkBytes()), human(r.GetLinkWaitS()), human(r.GetOriginWaitS()), humanBytes(int64(r.GetFetchedBytes())), humanBytes(int64(r.GetServedBytes())))
 	}
 	for i, o := range h.GetOrigins() {
 		if i == 0 {

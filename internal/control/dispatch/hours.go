@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -78,8 +79,11 @@ func (r *reconciler) sweepHours() {
 		if counted[name] = is; was != nil {
 			sum.Fetched += float64(max(fetched(is)-fetched(was), 0))
 			sum.Served += float64(max(is.GetServedBytes()-was.GetServedBytes(), 0))
-			sum.CappedS += max(is.GetCappedS()-was.GetCappedS(), 0)
-			sum.QueuedS += max(is.GetQueuedS()-was.GetQueuedS(), 0)
+			if now, then := is.GetWaits(), was.GetWaits(); now.GetOfOrigins() >= then.GetOfOrigins() && now.GetOfOthers() >= then.GetOfOthers() { // or it has restarted
+				sum.Waits = cmp.Or(sum.Waits, new(api.FetchWaits))
+				sum.Waits.Add(now, 1)
+				sum.Waits.Add(then, -1)
+			}
 			moved[c.region] = sum
 			for origin, n := range is.GetByOrigin() {
 				scene.Origins[origin] += float64(max(n-was.GetByOrigin()[origin], 0))

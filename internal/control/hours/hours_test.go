@@ -40,10 +40,10 @@ type grid struct {
 	queued  map[uint64]int
 	holdups schedule.Holdups
 	flows   []schedule.Inflow
-	rates   [2]float64 // of the links
-	cold    float64    // bytes a second
-	waits   [2]float64 // of fetches into a: for its cap, and beyond it
-	egress  float64    // of the origin o, which sends all
+	rates   [2]float64      // of the links
+	cold    float64         // bytes a second
+	waits   *api.FetchWaits // into a, in each tick
+	egress  float64         // of the origin o, which sends all
 	asked   int
 }
 
@@ -83,7 +83,7 @@ func (g *grid) log() {
 
 func (g *grid) look() {
 	g.Look(hours.Scene{Now: g.now, NowMs: g.nowMs(), Lease: lease, ColdBytes: tick * g.cold, Sites: g.sites, Regions: []hours.Region{
-		{Name: "a", Fetched: tick * g.rates[0], Capped: true, CappedS: g.waits[0], QueuedS: g.waits[1]}, {Name: "b", Fetched: tick * g.rates[1]},
+		{Name: "a", Fetched: tick * g.rates[0], Capped: true, Waits: g.waits}, {Name: "b", Fetched: tick * g.rates[1]},
 	}, Origins: map[string]float64{"o": tick * (g.rates[0] + g.rates[1])}, Egress: map[string]float64{"o": g.egress}})
 }
 
@@ -151,9 +151,12 @@ func TestAWaitIsPutDownToItsCause(t *testing.T) {
 		}
 	}
 	full, slow := flow{schedule.Inflow{Busy: true, Origin: "o"}, 95}, flow{schedule.Inflow{Busy: true, Origin: "o"}, 10}
-	nearly := func(rate, capped, queued, egress float64) func(*grid) {
+	nearly := func(rate, capped, queued, egress float64, othersQueued ...float64) func(*grid) {
 		return func(g *grid) {
-			g.waits, g.egress = [2]float64{capped, queued}, egress
+			g.waits, g.egress = &api.FetchWaits{CappedS: capped, OfOrigins: 1, OriginsQueuedS: queued}, egress
+			for _, seconds := range othersQueued {
+				g.waits.Add(&api.FetchWaits{CappedS: capped, OfOthers: 1, OthersQueuedS: seconds}, 1)
+			}
 			f := flow{schedule.Inflow{Busy: true, Origin: "o"}, rate}
 			noData(f, f)(g)
 		}
@@ -166,6 +169,8 @@ func TestAWaitIsPutDownToItsCause(t *testing.T) {
 		"fetches that wait for the cap":              {nearly(80, 9, 1, 1000), "link", "a"},
 		"fetches that wait beyond it":                {nearly(80, 1, 3, 1000), "origin", "o"},
 		"a link that is a little slower than stated": {nearly(95, 1, 3, 1000), "link", "a"},
+		"a queue that all sources share":             {nearly(80, 1, 3, 1000, 3), "link", "a"},
+		"copies that fill the link meanwhile":        {nearly(95, 1, 3, 1000, 0), "origin", "o"},
 		"an origin at its stated rate":               {nearly(80, 9, 1, 160), "origin", "o"},
 		"an origin that is slow to all":              {noData(slow, slow), "origin", "o"},
 		"an origin that is slow to only one":         {noData(slow, full), "link", "a"},

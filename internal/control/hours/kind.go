@@ -46,8 +46,11 @@ const (
 	shapeReclaimable
 	withheldCores // core-seconds, by site
 	originBytes   // by origin
-	cappedSeconds // this and the next are of fetches, by region
-	queuedSeconds
+	cappedSeconds // this and the next four are an api.FetchWaits, by region
+	originFetches
+	originQueued
+	otherFetches
+	otherQueued
 )
 
 func (k Kind) isCause() bool { return k >= Running && k <= Unrecorded }

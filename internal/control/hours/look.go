@@ -3,6 +3,7 @@ package hours
 import (
 	"math"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -34,10 +35,8 @@ type Region struct {
 	Name            string
 	CutOff          bool
 	Fetched, Served float64
-	// Capped is set if the layout has its link's rate. Its caches hold their fetches to that, and tell for how long they
-	// have done so, and for how long those fetches then stood in a queue.
-	Capped           bool
-	CappedS, QueuedS float64
+	Capped          bool // the layout has its link's rate
+	Waits           *api.FetchWaits
 }
 
 const (
@@ -117,8 +116,9 @@ func (c *Clerk) survey(s Scene) (rates, bytes *sums) {
 		seen[r.Name] = r
 		bytes.add(key{fetchedBytes, r.Name}, r.Fetched)
 		bytes.add(key{servedBytes, r.Name}, r.Served)
-		bytes.add(key{cappedSeconds, r.Name}, r.CappedS)
-		bytes.add(key{queuedSeconds, r.Name}, r.QueuedS)
+		for i, n := range [...]float64{r.Waits.GetCappedS(), r.Waits.GetOfOrigins(), r.Waits.GetOriginsQueuedS(), r.Waits.GetOfOthers(), r.Waits.GetOthersQueuedS()} {
+			bytes.add(key{cappedSeconds + Kind(i), r.Name}, n)
+		}
 	}
 	c.judgeLinks(s, seen)
 	for _, r := range c.flows {

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"math"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/schedule"
 )
 
 const (
 	// fullLink is the share of its rate from which a link is taken to be the limit.
 	fullLink = 0.7
-	// brimful is the share from which it is, wherever fetches wait: a link that carries a little less than its stated rate has a queue too.
+	// brimful is the share from which it is, unless fetches from other sources show otherwise: a link that carries a little less than its stated rate has a queue too.
 	brimful = 0.9
 	// farSlower is how many times slower one way must be than its like, before it is blamed in place of what they share.
 	farSlower = 2
@@ -20,17 +21,17 @@ const (
 
 // A region is what the Clerk knows of one.
 type region struct {
-	name           string
-	flow           schedule.Inflow
-	got, awaited   float64 // bytes that came over its link, and seconds for which some were asked for, lately
-	capped, queued float64 // seconds that its fetches have lately waited for its cap, and beyond it
-	full           bool
-	rate           float64            // of its link while it is in use
-	miss           key                // what a wait for bytes that it lacks is put down to; zero while none are asked for
-	drew           map[string]float64 // by origin: its rate when it last drew on that, if that filled its link
-	sites          []*site
-	idle           float64 // cores
-	uploading      float64 // cores that those attempts had
+	name         string
+	flow         schedule.Inflow
+	got, awaited float64        // bytes that came over its link, and seconds for which some were asked for, lately
+	waits        api.FetchWaits // lately
+	full         bool
+	rate         float64            // of its link while it is in use
+	miss         key                // what a wait for bytes that it lacks is put down to; zero while none are asked for
+	drew         map[string]float64 // by origin: its rate when it last drew on that, if that filled its link
+	sites        []*site
+	idle         float64 // cores
+	uploading    float64 // cores that those attempts had
 }
 
 // A site is what the Clerk knows of one.
@@ -64,7 +65,7 @@ func (c *Clerk) fade(s Scene) float64 { return math.Exp((c.looked - s.Now) / (me
 //
 // A link that is in use and not full is held back by its origin, unless another region gets far more from that same origin.
 // One that is nearly full may be either. Fetches wait at the narrowest place, so it is the origin if they have waited longer
-// beyond the link's cap than for it, or if the origin is nearer to its own stated rate than the link is.
+// there than for the link, or if the origin is nearer to its own stated rate than the link is.
 func (c *Clerk) judgeLinks(s Scene, seen map[string]Region) {
 	c.flows = c.flows[:0]
 	best := map[string]float64{}
@@ -74,10 +75,14 @@ func (c *Clerk) judgeLinks(s Scene, seen map[string]Region) {
 		if r.flow, c.flows = f, append(c.flows, r); f.Busy {
 			r.got, r.awaited = r.got*c.fade(s)+seen[r.name].Fetched, r.awaited*c.fade(s)+s.Now-c.looked
 			trust := s.Lease / 2 // the first bytes take a while to be told of
-			r.capped, r.queued = r.capped*c.fade(s)+seen[r.name].CappedS, r.queued*c.fade(s)+seen[r.name].QueuedS
+			r.waits.Add(&r.waits, c.fade(s)-1)
+			r.waits.Add(seen[r.name].Waits, 1)
 			r.rate, r.drew[f.Origin] = (r.got+trust*f.Top)/(r.awaited+trust), 0
-			elsewhere := seen[r.name].Capped && r.queued > r.capped || c.origins[f.Origin].load()*f.Top > r.rate
-			if r.full = r.rate >= brimful*f.Top || r.rate >= fullLink*f.Top && !elsewhere; r.full {
+			forLink, atOrigin := r.waits.Split()
+			gauged := r.waits.GetOfOthers() >= 1 // or the link's own queue cannot be told from the origin's
+			queued := f.Origin != "" && atOrigin > forLink && (gauged || seen[r.name].Capped && r.rate < brimful*f.Top)
+			spent := c.origins[f.Origin].load()*f.Top > r.rate && r.rate < brimful*f.Top
+			if r.full = r.rate >= fullLink*f.Top && !queued && !spent; r.full {
 				r.drew[f.Origin] = r.rate
 			}
 		}

@@ -181,9 +181,12 @@ func regions(parts []sums, all *sums, step float64) (list []*api.RegionHours) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		if of := func(kind Kind) float64 { return all.rows[key{kind, name}] }; names[name] {
+			link, origin := (&api.FetchWaits{
+				CappedS: of(cappedSeconds), OfOrigins: of(originFetches), OriginsQueuedS: of(originQueued), OfOthers: of(otherFetches), OthersQueuedS: of(otherQueued),
+			}).Split()
 			list = append(list, &api.RegionHours{
 				Name: name, FetchedBytes: of(fetchedBytes), LinkBytes: of(linkBytes), ServedBytes: of(servedBytes), LentCoreS: of(lentCores), RunningCoreS: of(Running),
-				BestServedBytesPerS: best(parts, key{servedBytes, name}) / step, CappedS: of(cappedSeconds), QueuedS: of(queuedSeconds),
+				BestServedBytesPerS: best(parts, key{servedBytes, name}) / step, LinkWaitS: link, OriginWaitS: origin,
 			})
 		}
 	}

@@ -59,13 +59,12 @@ func (c *Cache) stats() *api.CacheStats {
 	size, used := c.Blocks.Size(), c.Blocks.Used()
 	rate, load := c.speed.get()
 	busy, backlog, _ := c.link.load()
-	capped, queued := c.link.held()
 	byOrigin := map[string]int64{}
 	for name, n := range c.counters.byOrigin.Range {
 		byOrigin[name.(string)] = n.(*atomic.Int64).Load()
 	}
 	return &api.CacheStats{
-		CappedS: capped.Seconds(), QueuedS: queued.Seconds(), ByOrigin: byOrigin,
+		Waits: c.link.held(), ByOrigin: byOrigin,
 		ServeBytesPerS: rate, ServeLoad: load,
 		CapacityBytes: size, UsedBytes: used, RoomBytes: c.Blocks.Room(), PinnableBytes: Pinnable(size),
 		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),

@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
 )
 
 // What the cache's part of the link waits for, and what a run does before its first bytes.
@@ -20,12 +23,12 @@ type waits struct {
 	seconds *prometheus.CounterVec
 	steps   *prometheus.SummaryVec
 
-	capped, queued time.Duration // of all replies
+	sums *api.FetchWaits
 }
 
 func newWaits() waits {
 	return waits{
-		since: time.Now(),
+		since: time.Now(), sums: new(api.FetchWaits),
 		seconds: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tess_cache_link_seconds_total", Help: "Time by what this cache's fetching waited for: orders, peers, source or window.",
 		}, []string{"waits_for"}),
@@ -44,7 +47,11 @@ func (w *waits) enter(waitedFor string) {
 
 func (w *waits) replied(p reply, route, queued time.Duration) {
 	note := func(step string, took time.Duration) { w.steps.WithLabelValues(step).Observe(took.Seconds()) }
-	w.capped, w.queued = w.capped+p.capped, w.queued+queued
+	if w.sums.CappedS += p.capped.Seconds(); p.ofOrigin {
+		w.sums.OfOrigins, w.sums.OriginsQueuedS = w.sums.OfOrigins+1, w.sums.OriginsQueuedS+queued.Seconds()
+	} else {
+		w.sums.OfOthers, w.sums.OthersQueuedS = w.sums.OfOthers+1, w.sums.OthersQueuedS+queued.Seconds()
+	}
 	note("cap", p.capped)
 	note("readying", p.readying)
 	note("way_out", p.roundTrip-route-queued)
@@ -53,10 +60,10 @@ func (w *waits) replied(p reply, route, queued time.Duration) {
 }
 
 // held returns how long fetches have waited for the cap, and in queues beyond it.
-func (l *link) held() (capped, queued time.Duration) {
+func (l *link) held() *api.FetchWaits {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.waits.capped, l.waits.queued
+	return proto.CloneOf(l.waits.sums)
 }
 
 func (l *link) waitsFor() string {

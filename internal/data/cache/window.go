@@ -86,7 +86,8 @@ type reply struct {
 	readying  time.Duration // the rest of the time until it was asked for: to hear from the cap's keeper, and to connect
 	roundTrip time.Duration
 	reached   time.Time // the server, by that one's clock; zero if it did not say
-	beat      bool      // they were a heartbeat, so the server has held the request for a while
+	ofOrigin  bool
+	beat      bool // they were a heartbeat, so the server has held the request for a while
 }
 
 // queued returns the part of a reply's round trip that was spent in queues after its request had reached the server.
