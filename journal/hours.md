@@ -81,6 +81,21 @@ My first guess was that the share alone would do. But the planner orders no more
 A link that carries a little less than its stated rate has its queue beyond the cap too, and looks like the third row. So from 90% a link still counts as full, and a faster origin could then gain a tenth at most.
 The time that an origin waits for its archive was not used, since it would miss an origin whose own network is slow.
 
+That did not mend the blind night. In replays the share was 52 to 63% with slow links and 43 to 48% with the slow origin, since their links have a queue of their own.
+Caches now time fetches from origins apart from others, and what both wait is the link's. That did not mend it either: its links really were full, and over half of their bytes were copies between regions.
+The planner orders no more than the origin sends. Yet the same night with nothing planted took 67 s and not 100, so the origin was the cause. This shows only over the whole period:
+
+| Replay | Its wait at origins, over that for links | The origin's mean rate, over its best | Links in use | Limit named |
+|---|---|---|---|---|
+| Slow links, seed 42 | 0.03 | 67% | 77 to 88% | link, before the last rule, which fails on both of the first two figures |
+| The blind night, seed 7303 | 0.29 | 85% | 77 to 82% | link, before the last rule |
+| The same, run again | 0.20 | 84% | 77 to 82% | origin, by that rule |
+| Slow origins, seed 43 | 0.74 | 72% | 47 to 53% | origin, without need of it |
+
+So the verdict names an origin in place of the links if it had a queue, sent far less than they could carry, and was at its best for longer than they were.
+**That rule was fitted to the blind night, with a margin of five points, and no fresh night has needed it.** The table of causes and `tess why` still say "link" there.
+The first table's last column is of the first build of these rules.
+
 Still open: with no rate in the layout a slow origin looks like a slow link, and with one site in a region its link looks like the caches.
 
 ## Cost
