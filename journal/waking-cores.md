@@ -46,6 +46,34 @@ The trial of stops had shown 3.61 s/GB with idle cores and 0.93 on one. Seccomp'
 To make the tracer `SCHED_IDLE` would keep both on one core too, but it would starve on a full machine. So the tracer pins itself and a thread that makes call after call, for 20 ms at a time (`trace/together.go`).
 Every stop and check is as before. The cost is one more stop, at `sched_getaffinity`, and a `readlink` for each file that is opened. With no idle core it gains nothing: five small loads on a saturated machine took 0.95 to 1.07 times the CPU.
 
+### What a program could see of the pin
+
+A model tester that had written none of this ran a job on a busy machine of 32 cores, and found the first design's invariant broken in four ways.
+
+| The job | Wrong, at first | Now |
+|---|---|---|
+| `grep Cpus_allowed_list </proc/self/status`, whose status is opened before the loader's many calls | 30 of 30 | 0 of 30 |
+| `sched_getaffinity` on a busy sibling, which was pinned again before the caller got a core | 137 of 9,902 | 0 of 9,646 |
+| `sched_setaffinity` on it, which the pin's end undid | 129 of 6,453 | 0 of 6,317 |
+| A thread pins itself to the core that a sleeping sibling was last pinned to. Its child was taken for the sibling's, and got all cores. | 1 core of 32 | None |
+
+Two rules replaced the guess at whose child a thread is. Nothing is pinned while any thread is in a call about cores or in a clone, and nothing after a status has been opened.
+The first belief, that a clone has no stop before it, was wrong: the check of limits already stopped there. The second rule costs a program that opens a status the pin's gain for the rest of its run, since closes are not seen.
+The cores that a site gives a thread during a pin are now kept too.
+
+Two jobs of each kind then ran at once, in alternating runs, while other work kept the machine's load at 30 to 57. A cell has the pilot's and the jobs' CPU seconds.
+
+| | First design | Now | No pin | Now, on three cores with two spinning processes | No pin, likewise |
+|---|---|---|---|---|---|
+| `dd` in pieces of 32 KiB | 2.1 to 2.6 | 1.9 to 2.7 | 2.3 to 3.3 | 2.7 | 2.7 to 2.9 |
+| 500 starts of `cat` | 1.4 to 1.7 | 1.3 to 1.6 | 1.4 to 1.7 | 1.1 to 1.2 | 1.1 to 1.2 |
+| Twenty reads, then 8 ms of hashing | 3.9 to 4.3 | 4.0 to 4.4 | 4.0 to 4.2 | 4.1 to 4.2 | 4.1 to 4.2 |
+
+Their wall times overlapped too. So a busy guest does not make the pin cost more. A host that takes cores from the guest was not tried.
+
+The same tester held a narrow process up. With 1,000 goroutines blocked on a FIFO, a beat of 10 ms took 14 at the worst. But 64 goroutines that began to hash at once held it for 984 ms in one run of two, against 40 with three processors, because the look waited behind them.
+A real server did not do that: 150 listings of 10,000 jobs, sent at once on open connections to three narrow matchmakers, delayed `/healthz` by 0.21 s, with no election and no lease of 3 s lost.
+
 ## Fewer copies in an upload
 
 A lane now writes a run of frames as one chunk, a reader takes all the frames that have come, and large writes pass the pack's buffer by. On the busy Xeon that changed nothing (5.7 to 6.7 s/GB, against 5.8 to 6.2).

@@ -5,7 +5,8 @@
 // A blocked system call holds them up only briefly, since Go then gives the processor to another thread.
 //
 // So a process is narrow, with one processor, or wide, with all. It widens at the first look that finds it busy, and narrows
-// only after a calm time. A burst of computing thus has one core for two looks at most.
+// only after a calm time. A burst of computing thus has one core for two looks. But a look needs the processor too, so it may
+// first wait 10 to 20 ms for each goroutine of the burst that computes without blocking.
 // journal/waking-cores.md has the measurements.
 package cores
 
