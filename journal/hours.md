@@ -91,6 +91,7 @@ The planner orders no more than the origin sends. Yet the same night with nothin
 | The blind night, seed 7303 | 0.29 | 85% | 77 to 82% | link, before the last rule |
 | The same, run again | 0.20 | 84% | 77 to 82% | origin, by that rule |
 | Slow origins, seed 43 | 0.74 | 72% | 47 to 53% | origin, without need of it |
+| Slow links, seed 44, with all the rules | not noted | 56% | not noted | link |
 
 So the verdict names an origin in place of the links if it had a queue, sent far less than they could carry, and was at its best for longer than they were.
 **That rule was fitted to the blind night, with a margin of five points, and no fresh night has needed it.** The table of causes and `tess why` still say "link" there.
