@@ -118,7 +118,8 @@ Seeds start at 7001. Both builds have the mended forecasts, and differ only in t
 | `heavy-night`, 1,000 slots | 12 | 1.29, 1.30 (0.01) | | 13.1, 13.0 |
 | Its third night | 12 | 1.38, 1.41 (0.02) | 1.28 | 20.5, 20.4 |
 
-**Only `skims` ends sooner.** The links carry a hundredth less, which is too little to show in the finish or in a replay, and none was run. On the trial seeds no other row of `quick` moved beyond its noise; `long-jobs` had only five.
+**Only `skims` ends sooner.** The links carry a hundredth less, which is too little to show in the finish or in a replay, and none was run. On the trial seeds `long-jobs` ended 0.12 ± 0.06 later over five nights, and no other row of `quick` moved beyond its noise.
+On later code, twenty nights of it with and without these changes differed by 0.02 ± 0.02. The three late ones that were traced ended on a long job that had started early and lost its machine.
 Most of the third night's difference is seed 7008, where origins had to send 22% more that night. On the other 23 trial and fresh seeds they sent 5% less to 2% more. It was not traced.
 
 ## What stands in the way
