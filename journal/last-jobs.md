@@ -68,6 +68,15 @@ These are seeds 3001 to 3012, run once, against `693860c8`. Changes are paired, 
 
 They made 10% fewer bindings in all, and the planner took the same time. **The worst-served user waits longer:** 13 times their ideal in place of 9 on `columns`, and about 10 to 15% more on most other rows.
 
+**`real-8k` did not move.** On seeds 3001 to 3022 it took 1.41 (+0.01 ± 0.03), from 1.24 to 1.57, and medium stayed at 2.49. Its worst-served user waits 20% longer.
+So the gains that single switches showed at 4k were noise, or cancelled. The aims of 1.2, of 2.0, and of 1.12 and 1.18 for the stampede and the wave, are all missed. These changes leave the planner one line shorter.
+
+The tiny stampede gained 0.11 ± 0.02 of the 0.17 that it had lost since 0.8.0, and the tiny night 0.05 ± 0.01 of 0.07. Those are tuning seeds. They still make 1.3 to 1.4 times 0.8.0's bindings.
+Cutting for turns is what keeps small tasks at 2.4 times their ideal there, where 0.8.0 has 3.1, and starts take under 2% of the slots' time. It does cost processor time on a machine that replays.
+
+On real processes, the tiny stampede of seed 1 was replayed once before and once after. It took 1.86 and 1.70, with 2,774 and 2,578 pieces, and broke no promise.
+The machine was crowded both times, and the second build also had changes to links and caches. So that agrees with the model, and proves nothing. No other gain was confirmed on real processes.
+
 ## What failed
 
 | Tried | Result |
@@ -96,5 +105,7 @@ We traced the last jobs of 17 real nights, and the waits of those in six. All bu
 - **A forecast is wrong by a factor of three,** and the job waits behind others in a full region. The worst case was a heavy user's jobs of two cores, which were ready at 0.23 and started at 0.85.
 
 At the full size, half of the last ten jobs also ran for hours at about 0.65 of the usual speed. Their tasks' jobs all take six hours, so probably no peer had finished to judge the machine by.
+
+A real leader measures a piece's start as 0.03 s where the model has 0.12, since a pilot counts its own setting up as the job's time. So the floor under pieces is lower on real grids than in the model.
 
 Medium tasks still wait for caches and links, [as before](turns.md#what-stands-in-the-way).
