@@ -38,6 +38,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Learning what caches and sites deliver](read-rates.md)
 - [Second copies, and idle links](second-copies.md)
 - [Planning for programs that their pilots save](auto-save-planning.md)
+- [Where the links' night ends, and solving the placement each minute](links-end.md)
 
 ## The queue and the matchmakers
 
@@ -221,6 +222,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The real servers run in virtual time](virtual-time.md)
 - [Checking the promises of 0.9](promises-0.9.md)
 - [What the rules of 0.9 cost](cost-of-0.9.md)
+- [The cost of waking cores](waking-cores.md)
 - [Trying to get a wrong answer from saves](testing-saves.md)
 - [What should we buy?](what-to-buy.md)
 
