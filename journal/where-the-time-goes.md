@@ -419,6 +419,81 @@ All 77,453 outputs were fetched and were right, and P1 to P5 held. No cache step
 **The checker's verdict was a failure, for one job under P6, by 0.09 s.** We made the partition 6.1 s later than the scenario says, and the checker goes by the scenario. The leader stopped the rival 4.0 s after the real cut had ended, where 10 s are allowed.
 That job had been cut into pieces in the last seconds of the partition, and the later pieces ran 28 steps again that the attempt behind the cut had finished (5320). The checker judges each piece alone, and did not count that.
 
+### Behind the first rig's dropping caps, on `72d54302`
+
+This is the rig that gave 2.00. The build has half an hour more of other changes than the last. The checker found seven machines short of cores.
+
+77453 jobs on 8008 slots took 828 s, which stands for 13.8 h: **1.69 times the limit** of 490 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.82, the last long job 0.68, work over the GPUs 0.57, cold bytes out of the origins 0.57, bytes out of the caches 0.52, bytes over the sites' links 0.52.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 7 | 1.61 | 1.61 | 1.61 | 0.00 | 1.02 | 1.50 |
+| Computing (pilots) | 1399 | 1.48 | 1.60 | 1.69 | 0.09 | 0.79 | 1.17 |
+| Uploads (pilots) | 1399 | 1.34 | 1.59 | 1.69 | 0.10 | 0.62 | 1.09 |
+| Deliveries (regions) | 7 | 1.62 | 1.69 | 1.69 | 0.00 | 0.64 | 1.10 |
+
+| Slot time | Up to the 90%, at 1.60 | In the tail |
+|---|---|---|
+| Computing | 49.9% | 0.1% |
+| Computing what was then lost | 2.2% | 0.0% |
+| Starting | 1.6% | 0.0% |
+| On disk | 1.2% | 0.0% |
+| Reading from a cache, over the site's link | 15.4% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.1% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 8.6% | 0.0% |
+| Empty: data is elsewhere, and the link has room | 0.2% | 0.0% |
+| Empty: a queued job could run here | 1.5% | 0.0% |
+| Empty: no queued job fits | 0.2% | 0.0% |
+| Empty: no job | 19.0% | 99.8% |
+| Sending outputs, beside the rest | 6.0% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t172-j31 (unsaved, 1 cores, r2) | 1.69 | 0.00 | 0.01 | 0.17 | 0.74 | -0.01 | 0.78 | 0.00 | 0.74 | lost | a fault |
+| t172-j1 (unsaved, 1 cores, r2) | 1.66 | 0.00 | 0.01 | 0.12 | 0.74 | -0.03 | 0.83 | 0.00 | 0.74 | lost | a fault |
+| t887-j132 (unsaved, 1 cores, r2) | 1.63 | 0.00 | 0.27 | 0.03 | 0.74 | -0.05 | 0.65 | 0.00 | 0.02 | lost | more work |
+| t457-j18 (steps, 1 cores, r2) | 1.62 | 0.25 | 1.36 | 0.00 | 0.01 | -0.00 | 0.00 | -0.00 | 0.01 |  | waiting in the queue |
+| t457-j39 (steps, 1 cores, r1) | 1.62 | 0.25 | 1.35 | 0.00 | 0.01 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j22 (steps, 1 cores, r1) | 1.62 | 0.25 | 1.36 | 0.00 | 0.01 | 0.00 | 0.00 | -0.00 | 0.01 |  | waiting in the queue |
+| t172-j33 (unsaved, 1 cores, r2) | 1.62 | 0.00 | 0.14 | 0.09 | 0.74 | -0.09 | 0.73 | 0.00 | 0.74 | lost | a fault |
+| t457-j33 (steps, 1 cores, r0) | 1.62 | 0.25 | 1.36 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j4 (steps, 1 cores, r2) | 1.62 | 0.25 | 1.36 | 0.00 | 0.01 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j40 (steps, 1 cores, r1) | 1.62 | 0.25 | 1.35 | 0.00 | 0.01 | 0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 42466 | 0.039 s | 2.297 s |
+| First block: from a binding until its program computes | 148028 | 0.628 s | 31.302 s |
+| Commit: from a program's end until its output is committed | 77453 | 0.072 s | 160.597 s |
+
+**It passed the checker,** with all 77,453 outputs right. No cache stepped aside, against 11 times before. Peers were taken over for lost probes 21 times, against 55, and 2 MB came again for bound jobs, against 190.
+
+| One run each | Dropping caps, before | Dropping caps | Cards |
+|---|---|---|---|
+| Finish | 2.00 | **1.69** | **1.45** |
+| The model of that build, with `--goodput 0.9` in the last two | 1.41 | 1.45 | 1.35 |
+| Half of the cold data | 1.29 | 1.02 | 0.84 |
+| MB/s into all regions in the first seven minutes, of 91 | 37 | 67 | 68 |
+| The same in the minute after the election | 17 | 52 | 81 |
+| GB from origins, and in all | | 52, 61 | 48, 52 |
+| Commits of outputs made during the cut, after it: half, and 90% | 221 s, 325 s | 130 s, 437 s | 97 s, 319 s |
+| Commits of that region's later outputs: half, and 99% | 4.6 s, 50 s | 1.3 s, 8 s | 1.7 s, 20 s |
+
+The builds differ by more than the links' changes. While one origin is down, from 30 to 210 s, the other can send only 58 MB/s, and did.
+
+### What stands in the way now
+
+**The model is 7% early behind cards and 14% behind dropping caps, so the aim of 5% is still missed.**
+
+- **Links set the finish, and carry more than they must.** The bound counts 38 GB. Blocks and descriptions make that 47 in the model, which lends 1.3 more. Real leaders lent 4 and 9, and plain TCP gets only 90% of these links.
+- **They still dip while the caches are fullest.** Behind cards, origins sent about 50 MB/s in the sixth and seventh minutes, with both up, where the links could take 82. We have not found why (5322).
+- **Outputs made during a cut take as long as before to drain, or longer** (5321). The region's way out is full for those minutes, and new outputs now go first. Sending the smallest first is untried.
+
+These two nights and the two on 27 machines took 424 core-hours.
+
 ## The third copy, in the model
 
 The model kept two copies of an output. It now sends the third over the link where a region has two stores. That costs the real night nothing, since its outputs are delivered and [cross once for both](bugs/5101-repair-storm.md).
