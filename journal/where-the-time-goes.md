@@ -476,7 +476,7 @@ Times without a unit are over the limit.
 | Finish | 2.00 | **1.69** | **1.45** |
 | The model of that build, with `--goodput 0.9` in the last two | 1.41 | 1.45 | 1.35 |
 | Half of the cold data | 1.29 | 1.02 | 0.84 |
-| MB/s into all regions in the first seven minutes, of 91 | 37 | 67 | 68 |
+| MB/s into all regions in the first seven minutes, of 91 | 38 | 67 | 68 |
 | The same in the minute after the election | 17 | 52 | 81 |
 | GB from origins, and in all | | 52, 61 | 48, 52 |
 | Commits of outputs made during the cut, after it: half, and 90% | 221 s, 325 s | 130 s, 437 s | 97 s, 319 s |
