@@ -34,6 +34,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Where the time goes](where-the-time-goes.md): the night at full size, and on many machines
 - [One turn for each task](turns.md)
 - [Long jobs first: forecasts, speeds and races](long-jobs-first.md)
+- [Small stampedes, and why insuring long jobs failed](last-jobs.md)
 - [Reading once for many jobs](kept-inputs.md)
 - [Learning what caches and sites deliver](read-rates.md)
 - [Second copies, and idle links](second-copies.md)

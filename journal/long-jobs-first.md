@@ -103,7 +103,7 @@ So **not knowing lengths still costs about 0.17,** by way of a handful of jobs. 
 - **It was cold, looked short and read much,** so its bytes came at 0.6 to 0.7. Jobs that cannot be cut have about a third of the cold bytes, and take the links in the order of their work for each byte.
 - **It waited for a slot though it was urgent,** if it was wide, needed a steady GPU, or belonged to a heavy user. Since tasks have had turns, jobs that only may be long can also start as late as 0.7. Raising the factor of 1.1 in `Grid.Fear` would trade medium tasks' waits for that, and was not tried.
 
-## What the model could not show (5306, open)
+## What the model could not show (5306)
 
 A model tester's recorded check saw the grid's typical length reach hours, where its jobs took seconds. Logging every sample of one such run showed two causes, and the model has neither.
 

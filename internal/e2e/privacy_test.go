@@ -73,7 +73,7 @@ func TestMetricsShowNothingOfAUsers(t *testing.T) {
 	u.Run("dataset", "add", "hush-dataset", "hush-folder")
 	u.Run("submit", "--wait", "--name", "hush-task", "--dataset", "hush-dataset", "--output", "hush-output", "--", "cp", "{input}", "hush-output")
 	u.Run("submit", "--require", "hush-tag", "--", "true")
-	allowed := []string{"le", "quantile", "version", "site", "region", "server", "state", "check", "outcome"}
+	allowed := []string{"le", "quantile", "version", "site", "region", "server", "state", "check", "outcome", "waits_for", "step"}
 	for _, role := range []string{"matchmaker", "relay", "cache", "origin", "store"} {
 		text := ""
 		for _, name := range named(g, role) {
