@@ -122,6 +122,27 @@ The new build broke no promise. Release 0.8.0's `night` 7733 failed the check th
 
 So the host disturbed the new build's last run in both sets, and its pilots' CPU then grew by half or threefold. [Release 0.8.0's has done the same](cost-of-0.9.md), but **I did not rule out that the pin makes it worse**: a pinned pair cannot leave a core that the host has taken.
 
+### The same nights on a later build
+
+The same seeds ran again, with [the same commands](cost-of-0.9.md#a-later-build-on-nights-and-stampedes) and no warm-up, on a quiet 32-core EPYC VM. These are all twelve replays. A cell has 0.8.0 and then `1b25eaf3`.
+
+| | `night` 7731 | 7732 | 7733 | `stampede` 7731 | 7732 | 7733 |
+|---|---|---|---|---|---|---|
+| Servers, s | 191, 174 | 191, 191 | 175, 179 | 254, 261 | 240, 261 | 255, 234 |
+| Pilots and jobs, s | 337, 326 | 334, 363 | 327, 355 | 380, 395 | 384, 421 | 388, 383 |
+| **New over old** | 0.95 | 1.05 | 1.06 | 1.03 | 1.09 | 0.96 |
+| Pieces | 373, 1,150 | 516, 1,270 | 344, 1,323 | 1,370, 2,555 | 1,614, 2,806 | 1,821, 2,417 |
+| MB into the regions | 50, 51 | 47, 49 | 45, 48 | 79, 93 | 77, 85 | 88, 79 |
+| Finish over the bound | 1.12, 1.11 | 1.11, 1.11 | 1.09, 1.10 | 1.64, 1.91 | 1.69, 1.93 | 1.43, 1.34 |
+| Seconds for which the cores waited for the host | 58, 4 | 5, 9 | 7, 4 | The same runs | | |
+
+No replay broke a promise, gave a warning or ran a finished piece again, and both builds committed the same number of jobs.
+
+- The CPU is still about 0.8.0's. The host hardly disturbed the new build, so these runs do not settle whether the pin makes that worse. It disturbed 0.8.0's first run most, which may flatter the first pair.
+- The nights end within 1.2% of 0.8.0's, in 2.5 to 3.8 times as many pieces.
+- Two stampedes ended 16 and 14% later, and the third 7% sooner. In each pair, the build that moved more bytes ended later. That was not followed up.
+- One pair says little, since 0.8.0's own `stampede` 7731 took 1.43 in the table above and 1.64 here. Over both tables, the new builds ended five of six stampedes later, at a mean of 1.72 against 1.55.
+
 ## What stands in the way
 
 **A replay takes about 0.8.0's CPU, and the aim of 0.55 is missed.** No floor explains that. On the EPYC, pilots and jobs alone take 0.6 of 0.8.0's whole, and their profile is process starts, page faults and wake-ups.
