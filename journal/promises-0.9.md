@@ -185,3 +185,58 @@ The tester also read the tests that had changed since `778eda0c`, and ran the ol
 | The readers behind a thin link have a file each. | Yes. Pilots would keep a shared one. |
 | The test of a cache's damaged secret was deleted. | Yes. New blocks have no secret, and another test loses that of old ones. |
 | Tests of tags and fields for releases before 0.8 were deleted or renamed. | They went with their code. |
+
+## The third check
+
+A third model tester, which had written none of tess, repeated the check after old tasks' records had moved to the stores. The load from other work was 40 to 100. Every grid had `archive_after: 1s`, an upgraded one from its last matchmaker's upgrade on.
+The promises are those above, and these:
+
+| New promise | Tried by |
+|---|---|
+| Every command works on an archived task as before, or exits 75. Its records last as its outputs do. | Users who come back to tasks after 4 s or more, with `get`, `jobs`, `show`, `why`, `logs`, `status`, `retry`, `rm` of jobs and tasks, merges, `--input-task`, `dataset add --from-task` and `export`. The older users bring `--reuse`, expiry and quotas. |
+| Any backup restores them. With `--backup-only`, what was removed since stays gone, and can be removed again. | Restores in the run, from before and after archivings, and `--backup-only` at its end. |
+| A commit need not wait for a third copy, which repair then makes. Bulk transfers take turns. | Two stores in a region with a link of 16 Mb/s. At the end two stores are wiped in turn, and all is read again. |
+| A pool's map gives what a plain one does, and leaves nothing for the next. | A notebook whose functions spoil their events, and which takes up old maps again. |
+| Pilots renew their tokens, so a key can be retired. A downtime costs no try. | A rotation and a plain retirement at the end, except after an upgrade, and downtimes in the run. |
+| Pins, narrowed servers and the planner's changes cost no answer. | Every run but the first two, which set `GOMAXPROCS`. In the `old` runs most jobs that save were raced, with `--auto-save` too. |
+
+The `old` runs have all those users. `mixed` has the earlier faults, lossy links, crawling programs, and new leaders with most stores down. `ops` has mostly restores and drains of stores.
+The kernel had no `netem`, so a lossy link is one of 2 Mb/s with a queue of four packets.
+
+Reading found two bugs, and a real grid confirmed each. Neither lost data or gave a wrong answer, and the first two runs, which had them, showed neither.
+
+- [5540](bugs/5540-status-needed-a-volume.md): one archived task with skipped jobs stopped expiry and `max_wait` for the whole grid.
+- [5541](bugs/5541-removed-tasks-stopped-archiving.md): after `--backup-only`, nothing was archived again.
+
+| Run | Seed | Commit | Tasks | Result |
+|---|---|---|---|---|
+| `ops` | 55401 | `693860c8` | 472 | One user was left with 6,235 bytes. The likely cause is a `retry --send` that met a restore, since an upload in doubt is charged for a day. The checker allowed that only for `submit`, and now does for both. |
+| `all` | 55402 | `693860c8` | 191 | Sound |
+| `old mixed`, `old ops` | 55403, 55404 | `7c12fee1` | 305, 191 | Every check of `show` failed, since the checker compared base64 with hex. Otherwise sound. Each had been started twice before, and stopped at a mistake in the script. |
+| `old upgrade` | 55405 | `7c12fee1` | 500 | The script gave the pool 0.8's client, which refused it. Otherwise sound. |
+| `faults`, with long cuts | 55406 | `7c12fee1` | 432 | Sound, but nothing was handed out, so the next run was written. |
+| Handouts whose news comes after the archiving, or again from a relay's old disk | 55407 | `7c12fee1` | 40 | Sound. 64 handouts committed, and no output changed. Late ones leave no trace, so they were not counted. |
+| `saves` | 55408 | `7c12fee1` | 160 | Sound |
+| `old mixed` | 55409 | `75df4b46` | 433 | The checker wanted logs of a cancelled job that had never started. It was corrected, and the same record passes. |
+| `old upgrade` | 55410 | `75df4b46` | 411 | Sound |
+| `room` | 55411 | `75df4b46` | 551 | 16 refusals over quota, which are the known [3524](bugs/3524-send-is-refused-over-quota.md). Otherwise sound. |
+| `old upgrade` | 55421 | `b105ed85` | 464 | Sound |
+| `all` | 55422 | `b105ed85` | 202 | Sound |
+| `ops` | 55423 | `b105ed85` | 582 | Sound |
+| `old ops` | 55424 | `b105ed85` | 252 | Sound |
+| `saves` | 55425 | `b105ed85` | 131 | Sound. No resume lost over 8 ticks, which is one interval. |
+| `thin` | 55426 | `b105ed85` | 540 | Sound. Its tiny caches fetched 1.7 and 1.9 times the distinct blocks. |
+| `old mixed` | 55427 | `b105ed85` | 314 | Sound |
+
+The last seven came after every change to the code that this check knows of. No run had a task of more than one volume, which only the queue's tests cover here. What a raced job loses in a reclaim is still not judged.
+Nobody else has read the two fixes, or the corrections to the checker.
+
+| Changed test | As strict? |
+|---|---|
+| Those of the queue, upgrades and the simulated grid now archive, and read through volumes. | Yes. But none read a status without the volumes, which hid 5540. |
+| Those of the cache's window follow new signatures. | Yes. No expectation changed. |
+| The test of pins learns of them from outside, since a program no longer can. | Yes. It keeps its seven cases and adds three. Those that open a status run once, since that ends all pinning. |
+| The test that the task with least left crosses the link first was deleted. | It went with its rule, which the design no longer states. |
+| The test of several files on order asks about mirrors, and not about short jobs. | Yes, for the new rule. Its counts are the same. |
+
+The fix of [5094](bugs/5094-repair-sent-copies-twice.md) was read too, and is sound. Every claim is released on every path, and an object that another repair has claimed stays in the backlog, so a drain still waits for it.
