@@ -218,6 +218,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [An independent check of cuts, outages, demotion, slow servers and the upgrade](cuts-check.md)
 - [An independent check of a whole analysis](analysis-check.md)
 - [The real night](real-night.md)
+- [A small night of real programs](real-programs.md)
 - [Why real spreads of job lengths cost a sixth of the bound](real-spreads.md)
 - [Fifty everyday functions, by someone who had read only the manual](fifty-functions.md)
 - [The real servers run in virtual time](virtual-time.md)
