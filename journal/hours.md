@@ -97,6 +97,9 @@ So the verdict names an origin in place of the links if it had a queue, sent far
 **That rule was fitted to the blind night, with a margin of five points, and no fresh night has needed it.** The table of causes and `tess why` still say "link" there.
 The first table's last column is of the first build of these rules.
 
+A second blind test, on `c136da55`, had seeds 8811 to 8815 and another model as its reader. **The reports again named four of five:** machines, reclaims, a link and an origin.
+For slow caches the verdict was one region's link, with 24% of the time against the caches' 18%. The reader doubted that and guessed the caches, but an operator would have followed the verdict. The machine was overloaded during both tests.
+
 Still open: with no rate in the layout a slow origin looks like a slow link, and with one site in a region its link looks like the caches.
 
 ## Cost

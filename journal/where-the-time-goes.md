@@ -182,6 +182,24 @@ These are paired changes from `778eda0c` to `c86e4791`, on seeds 900001 to 90001
 
 So tasks end sooner everywhere, but nights of uncuttable, even jobs end later than they did. Three changes to the planner were made side by side, and their sum was not tuned. The planner grew from 12,650 lines to 13,700, where it should have shrunk.
 
+### The scoreboard after the work on links and last jobs
+
+These are `67c4bacf` and `1b25eaf3` on seeds that nothing was tuned on. The first figure of each pair from 900001 was taken on `c86e4791`, just before the former.
+
+| Row | Seeds | Before | After |
+|---|---|---|---|
+| `real-8k` | 20 from 900001 | 1.41 | **1.47** |
+| `real-8k` | 20 from 900301 | 1.43 | **1.46** (+0.03 ± 0.025), and the worst 1.78 against 1.62 |
+| `real` | 12 from 900001 | 1.40 | 1.46 |
+| `real` | 20 from 900301 | 1.47 | 1.47 (−0.01 ± 0.02) |
+| `heavy-8k` | 10 from 900001 | 1.22 | 1.18 |
+| `skims` | 12 from 900001 | 1.22 | 1.12 |
+| `third-night` | the same | 1.43 | 1.39 |
+| `stampede-steps`, `reclaim-wave`, `night` | the same | 1.24, 1.29, 1.30 | 1.24, 1.28, 1.29 |
+
+**The target probably got about 0.04 worse** (5341), though each change had looked neutral by itself on five to 22 seeds. Nine tenths of the work ends when it did, so it is the last jobs. We have not found which change did it.
+The gains of 0.03 to 0.07 that [the stampedes' fix](last-jobs.md) showed on its own fresh seeds hardly show on these. A dozen nights cannot resolve 0.03: the next change should be judged on forty or more, or on a steadier figure such as the twentieth-last job.
+
 ## The questions for many machines, written before the runs
 
 One machine replays about 1,100 slots, and only saturated. The model is the only thing that has run `real-night` at a size where its links, and not a few jobs, set the finish.
