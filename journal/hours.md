@@ -100,6 +100,9 @@ The first table's last column is of the first build of these rules.
 A second blind test, on `c136da55`, had seeds 8811 to 8815 and another model as its reader. **The reports again named four of five:** machines, reclaims, a link and an origin.
 For slow caches the verdict was one region's link, with 24% of the time against the caches' 18%. The reader doubted that and guessed the caches, but an operator would have followed the verdict. The machine was overloaded during both tests.
 
+**That build had a bug, so the second test must be run again.** From `2cab3c4b`, two flags of a reply were swapped: every reply of an origin counted as a heartbeat, and fetches from origins as those of others.
+It also undid [the links' fix](links-while-caches-serve.md), whose test then failed every time, at 0.25 of the link. The report's last rules for origins were fitted with that bug in place, and the replays of `1b25eaf3` in [waking cores](waking-cores.md) had it. The runs on many machines did not.
+
 Still open: with no rate in the layout a slow origin looks like a slow link, and with one site in a region its link looks like the caches.
 
 ## Cost

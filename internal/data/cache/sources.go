@@ -353,7 +353,10 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	ctx := httptrace.WithClientTrace(c.life, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
 	f.Heard = func(state content.State) {
 		if !parked {
-			c.link.noteReply(server.GetName(), reply{capped, asked.Sub(admitted) - capped, time.Since(asked), reached, state != content.Ready, u == c.origins})
+			c.link.noteReply(server.GetName(), reply{
+				capped: capped, readying: asked.Sub(admitted) - capped, roundTrip: time.Since(asked), reached: reached,
+				ofOrigin: u == c.origins, beat: state != content.Ready,
+			})
 		}
 		switch {
 		case state != content.Ready: // the server is waiting for its archive, or its own disk
