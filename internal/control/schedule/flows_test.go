@@ -109,6 +109,22 @@ func TestUploadsKeepToTheCapOfAFastLinkAndOtherJobsUseTheSlots(t *testing.T) {
 	}
 }
 
+// The clock stands still, so no sweep reviews the jobs that were posted before the first output was seen.
+func TestWritersAreHeldByWhatIsKnownWhenTheyAreBound(t *testing.T) {
+	const rate, output = 1000, 1_000_000
+	g := newRig(t, Config{Links: map[string]float64{"a": rate}})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+	g.submit(Task{User: "u"}, many(100, Job{})...)
+	started := 0
+	for bound := g.match(); len(bound) > 0; bound = g.match() {
+		started++
+		g.Storing(bound[0].ID, output)
+	}
+	if started == 0 || started > 2 {
+		t.Errorf("%d jobs started, and the outputs of two keep the link busy for over half an hour", started)
+	}
+}
+
 func TestJobsGoOnStartingWhileNoUploadGetsThrough(t *testing.T) {
 	u := newUplinks(t, Config{}, map[string]float64{"a": 1e9, "b": 1e9}, "a", "b")
 	u.downFrom = 5

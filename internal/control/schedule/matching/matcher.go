@@ -112,13 +112,24 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 			m.PlaceIn(j, r) // it was posted before the job that outranks it came
 			continue
 		}
-		if m.JudgeWaysOut(j) { // outputs have piled up or drained since it was posted
+		if m.outgrown(j, p) || m.JudgeWaysOut(j) { // or outputs have piled up or drained since it was posted
 			m.stager.ReviewJob(j)
 			m.Place(j)
 			continue
 		}
 		bind(m.spread(p, t, m.reread(p, t, j)), p)
 	}
+}
+
+// outgrown reviews j if its task has shown, since j was posted, that it writes more than p takes now.
+// The sweep would come too late, since short jobs start by the hundred in one of its rounds.
+func (m *Matcher) outgrown(j *state.Job, p *state.Pilot) bool {
+	takes := m.WritingBand(p)
+	if !j.Need.Band.Within(takes) || takes == (state.Band{}) || m.BandOf(j).Within(takes) {
+		return false
+	}
+	m.Review(j)
+	return true
 }
 
 // Takes reports whether p may start j now, if j fits.
