@@ -55,3 +55,11 @@ A run takes about 100 s on three busy cores. Both tests were seen to fail on a w
 - A second `run-local` of one job is refused until its folder is removed, so the old page's three lines could not be run in turn.
 - Nearly every first submission warns that its jobs cannot save. The first page now gives `--estimate`, and says why.
 - `result()` of a sample gives its warning twice. That is not fixed.
+
+## The manual of 0.9
+
+The pages on recovery and storage had become lists of fixes, and the features of 0.9 had taken the manual from 44,277 words to 56,393, by `cat $(git ls-files 'docs/*.md') | wc -w`.
+Those two pages are now tasks, each of which begins with the words of `tess grid --check`. Their commands were run on grids of three matchmakers and three stores at three sites, with processes killed and folders removed by hand.
+
+That found one piece of advice to be wrong, in the old page and in the check's own message. Draining the lost sites' stores does not let a grid go on at its last site if it had stores at three sites, since the log's copy then needs two sites too.
+Nothing is confirmed, and so nothing is even submitted, until `tess admin quorum lost` has taken a site off the roster.
