@@ -58,8 +58,10 @@ type region struct {
 	client *Client
 }
 
-func newRegion(t testing.TB, caches int) *region {
-	r := &region{Grid: nodetest.New(t, &api.Settings{LeaseS: 2}), t: t, caches: map[string]*testCache{}}
+func newRegion(t testing.TB, caches int) *region { return newRegionWithLease(t, caches, 2) }
+
+func newRegionWithLease(t testing.TB, caches int, seconds float64) *region {
+	r := &region{Grid: nodetest.New(t, &api.Settings{LeaseS: seconds}), t: t, caches: map[string]*testCache{}}
 	for i := range caches {
 		r.start(&testCache{Node: &node.Node{Name: fmt.Sprint("cache-", i)}})
 	}

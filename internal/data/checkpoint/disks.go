@@ -180,6 +180,13 @@ func (v *saveDir) holdsOn(d *disk) bool {
 	return v.held[d] > 0
 }
 
+// ailsWithLater reports whether a later save of the job is on a disk that ails. That one is no copy, yet this one would give way to it.
+func (v *saveDir) ailsWithLater(j job, version Version) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.ContainsFunc(v.jobs[j], func(s *saved) bool { return s.compare(version) > 0 && !s.on.well() })
+}
+
 // unlock ends a change to the index, and then deletes the files that have left it. Those on a disk that ails wait until it is well.
 func (v *saveDir) unlock() {
 	var due []saved

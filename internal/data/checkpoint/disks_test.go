@@ -35,6 +35,25 @@ func TestASaveOnADiskThatHasGoneIsCopiedAgain(t *testing.T) {
 	r.plant(id, 2, first)
 }
 
+func TestALaterSaveOnADiskThatHasGoneDoesNotStandForACopy(t *testing.T) {
+	t.Parallel()
+	r, id := newRegion(t, 3), attempt(0, 1)
+	first, second, third := r.keeper(0, 0), r.keeper(0, 1), r.keeper(0, 2)
+	first.stop()
+	first.others = []Disk{r.furtherDisk(nil)}
+	r.start(first)
+	r.plant(id, 2, first)
+	r.check(os.Rename(first.Dir+"/checkpoints", first.Dir+"/gone"))
+	waittest.Until(t, "a move to the other disk", func() bool { return first.server.saveDir.currentHome().dir == first.others[0].Dir })
+	if err := keep(t, first.server.saveDir, 0, 1, state(id, 1)); !errors.Is(err, errNoDisk) {
+		t.Errorf("a save that it does not keep was answered with %v", err)
+	}
+	r.plant(id, 1, second)
+	first.server.incarnation.Store(new("after the second had its save"))
+	waittest.Until(t, "a copy that can be read", func() bool { return third.has(id, 1, state(id, 1).Parcel(t)) })
+	r.plant(id, 3, first)
+}
+
 func TestSavesAreFoundOnEveryDisk(t *testing.T) {
 	t.Parallel()
 	for _, loaded := range []chan struct{}{nil, make(chan struct{})} {

@@ -83,7 +83,7 @@ func (s *service) handOver(ctx context.Context, toPeers, toStores *liveness.Clie
 			asked = time.Now()
 		}
 		drained = draining
-		s.passOn(ctx, toPeers)
+		s.passOn(ctx)
 		var refusal *error
 		for _, sh := range s.shelves() {
 			err := forEach(s.due(sh), func(v saved) error { return s.hand(ctx, toPeers, toStores, sh, v) })

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -109,21 +110,42 @@ func (s *service) awaitTurn(r *http.Request, heart *liveness.Heartbeat) (end fun
 	return s.gates.await(r.Context(), auth.Caller(r.Context()).GetId(), r.ContentLength, liveness.Patience(s.node.Directory().Lease()), heart.Moved)
 }
 
-// passOn gives a peer the newest save of each job that has left its second copy to this cache. What fails is tried again for as long as that save is here.
-func (s *service) passOn(ctx context.Context, toPeers *liveness.Client) {
+// awaitSecondCopy has the cache that took a last save pass it on now, and gives that as long as replicate gives any second copy.
+func (c *Client) awaitSecondCopy(ctx context.Context, holder, capability string, id *api.AttemptID, first time.Duration) {
+	most := first + c.patience()
+	ctx, cancel := context.WithTimeout(ctx, most)
+	defer cancel()
+	// If this fails, the cache still makes the copy, in its next round.
+	_, _ = c.caches.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: holder, Path: jobPath(id), Token: capability}, 2*most)
+}
+
+// passOnNow answers once the job's last save has its second copy. That goes on if the machine is taken meanwhile.
+func (s *service) passOnNow(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
+	if err := s.passOnOne(context.WithoutCancel(r.Context()), j); err != nil {
+		refuse(w, err)
+	}
+}
+
+// passOn makes the second copies that have been left to this cache, and have failed or not been asked for.
+func (s *service) passOn(ctx context.Context) {
 	var due []saved
 	s.lone.Range(func(j, _ any) bool {
-		s.lone.Delete(j)
-		if v, ok := s.saveDir.best(j.(job)); ok && v.in == &s.saveDir.last && len(s.peers()) > 0 {
-			due = append(due, v)
-		}
+		due = append(due, saved{job: j.(job)})
 		return true
 	})
-	_ = forEach(due, func(v saved) error {
-		err := s.copyTo(ctx, toPeers, s.peers(), 1, 1, s.shelves()[0], v)
-		if err != nil {
-			s.lone.Store(v.job, true)
-		}
-		return err
-	})
+	_ = forEach(due, func(v saved) error { return s.passOnOne(ctx, v.job) })
+}
+
+// passOnOne gives a peer the job's newest save. What fails is tried again for as long as that save is here.
+func (s *service) passOnOne(ctx context.Context, j job) error {
+	s.lone.Delete(j)
+	v, ok := s.saveDir.best(j)
+	if !ok || v.in != &s.saveDir.last || len(s.peers()) == 0 {
+		return nil
+	}
+	err := s.copyTo(ctx, s.toPeers, s.peers(), 1, 1, s.shelves()[0], v)
+	if err != nil {
+		s.lone.Store(j, true)
+	}
+	return err
 }

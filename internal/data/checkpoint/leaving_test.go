@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -40,7 +41,7 @@ func TestASitesLastSavesGoSmallestFirstAndHoldUpNoOtherSites(t *testing.T) {
 
 func TestOnNoticeALargeSaveCrossesTheSitesLinkOnceAndStillHasTwoCopies(t *testing.T) {
 	t.Parallel()
-	r, id := newRegion(t, 2), attempt(0, 1)
+	r, id := newRegionWithLease(t, 2, 3600), attempt(0, 1) // so that no copy is late, and none is made by a cache's own rounds
 	for _, c := range r.caches {
 		c.server.saveDir.mu.Lock()
 		c.server.saveDir.limit = 100 * smallBytes
@@ -62,8 +63,23 @@ func TestOnNoticeALargeSaveCrossesTheSitesLinkOnceAndStillHasTwoCopies(t *testin
 		if got := (sent.bytes.Load() - before) / []int64{p.Size, 100_000}[serial]; got != times {
 			t.Errorf("save %d was sent %d times", serial, got)
 		}
-		waittest.Until(t, "two copies", func() bool {
-			return r.keeper(0, 0).has(id, uint64(serial), p) && slices.Contains(r.keeper(0, 1).server.saveDir.versions(jobOf(id)), Version{1, uint64(serial), p.Hash})
-		})
+		if !r.keeper(0, 0).has(id, uint64(serial), p) || !r.keeper(0, 1).has(id, uint64(serial), p) {
+			t.Errorf("save %d was confirmed with one copy", serial)
+		}
 	}
+}
+
+func TestALastSaveWhoseSecondCopyFailsGetsItLater(t *testing.T) {
+	t.Parallel()
+	r, id := newRegion(t, 2), attempt(0, 1)
+	first, second := r.keeper(0, 0), r.keeper(0, 1)
+	r.plant(id, 1, first)
+	waittest.Until(t, "the end of the first repairs", func() bool { return first.server.doubts.Load().before.IsZero() })
+	r.plant(id, 2, first)
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	if first.server.passOnOne(gone, jobOf(id)) == nil {
+		t.Fatal("the copy did not fail")
+	}
+	waittest.Until(t, "a second copy", func() bool { return second.has(id, 2, state(id, 2).Parcel(t)) })
 }

@@ -60,8 +60,11 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 	if c.leaving() && p.Size > smallBytes {
 		atOnce = 1
 	}
+	began := time.Now()
 	stored, failed := saveTo(c.caches, caches, atOnce, atOnce < copies)
-	if stored && atOnce < copies && !passed.Load() {
+	if stored && passed.Load() {
+		c.awaitSecondCopy(ctx, holder.Load().(string), capability, id, time.Since(began))
+	} else if stored && atOnce < copies {
 		saveTo(c.caches, slices.DeleteFunc(caches, func(n *api.Node) bool { return n.GetAddress() == holder.Load() }), copies-atOnce, false)
 	}
 	if stored && slices.ContainsFunc(failed, func(d *delivery) bool { return d.first }) {

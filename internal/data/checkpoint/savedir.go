@@ -173,7 +173,7 @@ func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, s
 		margin = max(m.Size, v.limit/8)
 	}
 	home := v.currentHome()
-	if home.touched.Store(true); !home.well() {
+	if home.touched.Store(true); !home.well() || v.ailsWithLater(j, version) {
 		return errNoDisk
 	}
 	if err := v.reserve(home.room, j, m.Size, margin, stale); err != nil {

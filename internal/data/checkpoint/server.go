@@ -52,6 +52,8 @@ type service struct {
 	parts       *saveDir
 	loadsOf     []*saveDir // where a job's saves are looked for
 	offsite     func(job)  // is told of a save that is to be copied out of the region
+	peerConns   *http.Transport
+	toPeers     *liveness.Client
 	gates       gates
 	lone        sync.Map      // the jobs whose second copies are this cache's to make
 	opened      chan struct{} // closed once the saveDirs may be used
@@ -64,11 +66,14 @@ func WithParts(limit int64) int64 { return limit + limit/2 }
 func newService(n *node.Node, role api.Role, dir string, limit int64, room Room, others ...*saveDir) *service {
 	s := &service{node: n, role: role, began: time.Now(), saveDir: newSaveDir(dir, limit, room), parts: newSaveDir(dir+partsSuffix, WithParts(limit)-limit, room), offsite: func(job) {}, opened: make(chan struct{})}
 	s.disks, s.parts.home.disk = []*disk{s.saveDir.home.disk}, s.saveDir.home.disk
+	s.peerConns = n.Dialer.Bulk(role)
+	s.toPeers = liveness.NewClient(&http.Client{Transport: s.peerConns})
 	s.incarnation.Store(new(rand.Text()))
 	s.loadsOf = append([]*saveDir{s.saveDir}, others...)
 	s.handle("GET "+jobRoute, s.list)
 	s.handle("GET "+versionRoute, s.load)
 	s.handle("POST "+jobRoute, s.standIn)
+	s.handle("PUT "+jobRoute, s.passOnNow)
 	s.handle("DELETE "+jobRoute, s.discard)
 	s.handle("PATCH "+jobRoute, s.finish)
 	s.handle("POST "+versionRoute, s.compare)
@@ -106,10 +111,10 @@ func (s *service) open() (err error) {
 
 // run hands over, repairs, and drops what no job can want any more, until ctx ends.
 func (s *service) run(ctx context.Context) {
-	peers, stores := s.node.Dialer.Bulk(s.role), s.node.Dialer.Bulk(api.Role_ROLE_STORE)
-	defer peers.CloseIdleConnections()
+	stores := s.node.Dialer.Bulk(api.Role_ROLE_STORE)
+	defer s.peerConns.CloseIdleConnections()
 	defer stores.CloseIdleConnections()
-	toPeers, toStores := liveness.NewClient(&http.Client{Transport: peers}), liveness.NewClient(&http.Client{Transport: stores})
+	toPeers, toStores := s.toPeers, liveness.NewClient(&http.Client{Transport: stores})
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	copying.Go(func() { s.handOver(ctx, toPeers, toStores) })
