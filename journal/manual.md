@@ -63,3 +63,16 @@ Those two pages are now tasks, each of which begins with the words of `tess grid
 
 That found one piece of advice to be wrong, in the old page and in the check's own message. Draining the lost sites' stores does not let a grid go on at its last site if it had stores at three sites, since the log's copy then needs two sites too.
 Nothing is confirmed, and so nothing is even submitted, until `tess admin quorum lost` has taken a site off the roster.
+
+### The count was missed
+
+The aim was 44,000 words. The cuts took out what stood twice, rare cases that tess's own messages explain, and mechanism. What still holds of that, and stood nowhere else, is in [exact-rules.md](exact-rules.md), so the project is no shorter.
+The pages that were edited here lost about 5,500 words, and the two rewritten pages and the glossary gained 600.
+
+| Not cut | Words | Why |
+|---|---|---|
+| The generated pages of commands and settings | 7,800 | They repeat `--help`, but they are the only place where one can search every flag and key. They were in the count of 0.8 too, with 6,800. |
+| The known issues | Over 3,000 | They stood in the README of 0.8, outside the count. |
+| The promises | 2,700 | Each limit is part of what the fault tests check. |
+
+Without the flags' descriptions the manual would come within about a thousand words of the aim. That would meet the number and not its purpose, since the rest would be just as long to read.
