@@ -108,7 +108,7 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 	case req.GetReset_():
 		cs.sched.AddCache(c.name, c.region)
 		if c.incarnation == 0 { // it has not been heard from in this generation
-			for _, st := range req.GetStaged() {
+			for _, st := range slices.Backward(req.GetStaged()) {
 				cs.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, schedule.Held{Parts: st.GetParts(), Bytes: st.GetBytes()}, st.GetAgeS())
 			}
 		}

@@ -51,7 +51,7 @@ func (r *reconciler) clockOut(a *attempt, at *api.Attempt) {
 
 // hold tells the scheduler what c has of a file. If that is news, and not part of a snapshot, it counts what is new to the whole grid.
 func (cs *caches) hold(c *cache, file uint64, held schedule.Held, news bool) {
-	if !news {
+	if held.Snapshot = !news; !news {
 		cs.sched.SetHeld(c.name, file, held)
 		return
 	}

@@ -63,7 +63,7 @@ func (s *Scheduler) SetHeld(cacheName string, id uint64, held Held) {
 		f.Held = slices.Delete(f.Held, at, at+1)
 		delete(c.Files, id)
 	}
-	s.stager.Warmed(f, r, before)
+	s.stager.Warmed(f, r, before, held.Snapshot)
 	s.repost(f, r, before)
 	s.state.Forget(f)
 }
@@ -156,6 +156,7 @@ func (s *Scheduler) Uploaded(region string, bytes int64) {
 }
 
 // RecallStaged takes word that an earlier leader had some of a file sent to a region from its origin, age seconds ago.
+// A cache's orders come newest first.
 func (s *Scheduler) RecallStaged(region string, in Input, came Held, age float64) {
 	s.stager.Recall(s.state.Region(region), in, came, age)
 }

@@ -47,6 +47,7 @@ type Held struct {
 	Parts      uint64   // whole 64ths
 	Selections []uint64 // that it has in full
 	Bytes      int64    // in all, if it has more than Parts
+	Snapshot   bool     // the cache is telling all that it has, so this did not just come
 }
 
 // Stage orders some 64ths of a file, or only the blocks of some selections.

@@ -58,7 +58,7 @@ func (p *Stager) closest(f *state.File, r *state.Region) (best *state.Job) {
 		if j.Home != nil {
 			cost += float64(r.Space)
 		}
-		if cost < least && p.mayStage(j, r) {
+		if cost < least && p.mayStage(j, r) && nextLacking(j, r) >= 0 {
 			best, least = j, cost
 		}
 	}

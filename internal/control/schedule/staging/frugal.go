@@ -39,7 +39,7 @@ func (p *Stager) leanest(r *state.Region, l *state.Candidates) *state.Job {
 	open := func(j *state.Job) bool {
 		return j.Waiting && j.Home == nil && j.Nearest != nil && p.mayStage(j, r) && p.Ratio(j) == 1
 	}
-	if p.Now < r.LeanUntil && (r.Lean == nil || open(r.Lean)) {
+	if p.Now < r.LeanUntil && (r.Lean == nil || open(r.Lean) && nextLacking(r.Lean, r) >= 0) {
 		return r.Lean
 	}
 	r.Lean, r.LeanUntil = nil, p.Now+p.lookahead(r)/4
@@ -56,7 +56,8 @@ func (p *Stager) leanest(r *state.Region, l *state.Candidates) *state.Job {
 			stuck := func(in state.Input) bool {
 				return in.File.Lacks(r, j.Columns) && givesUpOn(r, p.listing(in.File, j.Columns.Want()))
 			}
-			if v > most*1.01 && !slices.ContainsFunc(j.Inputs, stuck) {
+			// A file has one order at a time. A job that only awaits orders for other columns would hold the link up until they land.
+			if v > most*1.01 && nextLacking(j, r) >= 0 && !slices.ContainsFunc(j.Inputs, stuck) {
 				r.Lean, most = j, v
 			}
 		}

@@ -78,10 +78,14 @@ func (p *Stager) ration(j *state.Job) (changed bool) {
 }
 
 // Recall takes word that an earlier leader had some of a file sent to r from its origin, age seconds ago.
+// Columns add to the orders that were recalled before. With the newest first, they count as a refetch only if the whole file had come earlier.
 func (p *Stager) Recall(r *state.Region, in spec.Input, came spec.Held, age float64) {
 	if age < state.PageLeases*p.Config.Lease {
 		f := &state.File{ID: in.File, Size: in.Size}
-		p.Enter(f, r, p.Reported(came, state.Blocks{}).Extent(f))
+		if had := r.Ledger.Had(f); came.Bytes > 0 {
+			came.Parts = p.Reported(spec.Held{Bytes: f.Bytes(had) + came.Bytes}, state.Blocks{}).Extent(f) &^ had
+		}
+		p.Enter(f, r, came.Parts)
 		p.evicting = true
 	}
 }

@@ -71,8 +71,8 @@ func (p *Stager) Ended(j *state.Job, r *state.Region) {
 	p.Unpin(j, r)
 }
 
-// Warmed takes word that what r holds of f has changed.
-func (p *Stager) Warmed(f *state.File, r *state.Region, before state.Blocks) {
+// Warmed takes word that what r holds of f has changed, or from a snapshot, that it held more all along.
+func (p *Stager) Warmed(f *state.File, r *state.Region, before state.Blocks, snapshot bool) {
 	p.activate(f)
 	st, now := f.Find(r), f.In(r)
 	if least := st.Least(); least > 0 {
@@ -82,7 +82,7 @@ func (p *Stager) Warmed(f *state.File, r *state.Region, before state.Blocks) {
 	}
 	if was, is := before.Extent(f), now.Extent(f); before.Parts&^now.Parts != 0 || now.Bytes(f) < before.Bytes(f) {
 		p.evicted(f, r, was&^is)
-	} else if st != nil && is != was && (st.Transfer == nil && st.Runs > 0 || st.Transfer != nil && st.Transfer.From.Region == nil) {
+	} else if st != nil && is != was && !snapshot && (st.Transfer == nil && st.Runs > 0 || st.Transfer != nil && st.Transfer.From.Region == nil) {
 		p.Enter(f, r, is&^was)
 	}
 	if t := f.Transfer(r); t != nil {

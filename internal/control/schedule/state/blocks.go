@@ -161,15 +161,12 @@ func (b Blocks) names() *sketch {
 	return b.sparse.names
 }
 
-// Extent is as many 64ths as b is large: its own, and for the rest the lowest. The ledger goes by those.
+// Extent is the 64ths that the ledger takes b for. Columns count as the lowest, so that an extent only grows as they come.
 func (b Blocks) Extent(f *File) uint64 {
-	parts := b.Parts
-	if b.sparse != nil {
-		for n := (b.Bytes(f) - f.Bytes(parts)) * 64 / max(f.Size, 1); n > 0; n-- {
-			parts |= parts + 1
-		}
+	if b.sparse == nil {
+		return b.Parts
 	}
-	return parts
+	return 1<<(b.Bytes(f)*64/max(f.Size, 1)) - 1
 }
 
 // A Want is what an order is for: some selections, or if there are none, the whole file.
