@@ -52,8 +52,8 @@ type shelf struct {
 	// Inputs take room while they are held too, and stay only for keep.
 	forInputs bool
 	keep      time.Duration
-	// Of software, so many of the newest always fit. They are the last job's, or a task with large software would fetch it for every job.
-	spared int
+	// The software of the job that ended last always fits, or a task with large software would fetch it for every job.
+	spared Items
 }
 
 // An Item is a file or a folder of the store's. All but its holders' count is fixed once it has been fetched.
@@ -112,14 +112,14 @@ func (s *Store) get(ctx context.Context, w wish) (*Item, bool, error) {
 		select {
 		case <-it.done:
 		case <-ctx.Done():
-			Items{it}.Release()
+			Items{it}.letGo()
 			return nil, fetches, ctx.Err()
 		}
 		if it.err == nil && (fetches || w.look(it) == nil) {
 			return it, fetches, nil
 		}
 		it.Spoil()
-		Items{it}.Release()
+		Items{it}.letGo()
 		if it.err != nil && (fetches || w.shares(it.err)) {
 			return nil, fetches, it.err
 		}
@@ -207,9 +207,13 @@ func (s *Store) change(edit func() Items) {
 		forget(it)
 	}
 	for _, h := range []*shelf{&s.inputs, &s.software} {
-		for len(h.unused) > h.spared && h.overfull() {
-			gone = append(gone, h.unused[0])
-			forget(h.unused[0])
+		for i := 0; i < len(h.unused) && h.overfull(); {
+			if it := h.unused[i]; slices.Contains(h.spared, it) {
+				i++
+			} else {
+				gone = append(gone, it)
+				forget(it)
+			}
 		}
 	}
 	s.watchDisk()
@@ -243,14 +247,23 @@ func (s *Store) Close() {
 // Items are some that one job holds.
 type Items []*Item
 
-// Release lets go of them.
+// Release lets go of a job's input, or of all its software at once.
 func (all Items) Release() {
+	if len(all) > 0 && !all[0].shelf.forInputs {
+		s := all[0].home
+		s.mu.Lock()
+		s.software.spared = slices.Clone(all)
+		s.mu.Unlock()
+	}
+	all.letGo()
+}
+
+func (all Items) letGo() {
 	if len(all) == 0 {
 		return
 	}
 	s := all[0].home
 	s.change(func() (gone Items) {
-		newest := 0
 		for _, it := range all {
 			it.users--
 			h := it.shelf
@@ -262,9 +275,6 @@ func (all Items) Release() {
 				continue
 			case h.forInputs:
 				it.expiry = time.AfterFunc(h.keep, it.expire)
-			default:
-				newest++
-				h.spared = newest
 			}
 			h.unused = append(h.unused, it)
 			it.charge(true)
@@ -306,7 +316,7 @@ func (all Items) later(check func(*guard, moment) error) func() error {
 		it.home.mu.Unlock()
 	}
 	return func() error {
-		defer all.Release()
+		defer all.letGo()
 		return all.each(func(g *guard) error { return check(g, t) })
 	}
 }

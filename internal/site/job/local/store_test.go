@@ -47,6 +47,29 @@ func TestSoftwareStaysUpToTheLimitAndTheLastJobsBeyondIt(t *testing.T) {
 	}
 }
 
+// A job's checks outlast it, and each lets go of some of its items (5580).
+func TestTheLastJobsSoftwareStaysWhicheverCheckEndsLast(t *testing.T) {
+	s, err := New(t.TempDir(), 5, 0, 0)
+	must(t, err)
+	fetched := ""
+	source := sourceFunc(func(in *api.Input) error { fetched += in.GetFile().GetPath(); return nil })
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		var held Items
+		for _, name := range []string{"a", "b"} {
+			it, err := s.Bring(t.Context(), &api.Input{File: &api.File{Path: name, Size: 10}}, source, Use{})
+			must(t, err)
+			held = append(held, it)
+		}
+		if fetched != "ab" {
+			t.Fatalf("the jobs before the order %v fetched %q", order, fetched)
+		}
+		ends := []func() error{func() error { held.Release(); return nil }, held[:1].CheckLater(), held[1:].CheckLater()}
+		for _, i := range order {
+			must(t, ends[i]())
+		}
+	}
+}
+
 // Each job has its own right to read, which may end with it.
 func TestAJobFetchesSoftwareItselfIfTheFetchThatItWaitedForFails(t *testing.T) {
 	dir := t.TempDir()
