@@ -169,12 +169,16 @@ func describeRestore(found *logtail.Recovered) string {
 	if found.From == "" {
 		restored = "Restored the backup, which is further on than the stores"
 	}
+	premise := ". Unless a store has gone back to an old folder, "
+	if last := found.Spent.LastMs; last > 0 { // which only the operator can hold against the grid's last work
+		premise = ", whose queue last changed at " + time.UnixMilli(last).Format(time.DateTime+" MST") + premise
+	}
 	switch {
 	case found.Whole && found.LacksChanges:
-		return restored + ". Users have lost nothing, but the stores lack the last changes to the servers, keys or layout. " +
+		return restored + premise + "users have lost nothing, but the stores lack the last changes to the servers, keys or layout. " +
 			"Repeat any admin's command which said that a restore would forget it."
 	case found.Whole:
-		return restored + ": nothing that anybody was told is lost."
+		return restored + premise + "nothing that anybody was told is lost."
 	case found.From != "":
 		return restored + ". The grid may have gone further, " + skipped
 	}

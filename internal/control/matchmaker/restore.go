@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -61,9 +62,15 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	if err != nil {
 		return nil, nil, err
 	}
+	founded, err := auth.Founded(found.Registry.GetCaCertificate())
+	if err != nil {
+		return nil, nil, fmt.Errorf("the backup describes no grid: %w", err)
+	}
 	first := []replica.Command{upgradeCommand(), {Tag: registry.Tag}, found.Successor.Founding()}
-	if !found.Whole {
-		if first[0].Data, err = skipLostHistory(found); err != nil {
+	if found.Whole {
+		first = append(first, replica.Command{Tag: catalog.Tag})
+	} else {
+		if first[0].Data, err = skipLostHistory(found, founded); err != nil {
 			return nil, nil, err
 		}
 		first = append(first, upgradeCommand())
@@ -82,6 +89,7 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 		restorer.NodeTokens = found.Forgotten.Registry.GetNodeTokens()
 	}
 	cfg.Machines[registry.Tag] = restorer
+	cfg.Machines[catalog.Tag] = queue.FileSkipper{Catalog: catalog.New(), Founded: founded, Taken: found.Spent.LastMs}
 	if _, err = replica.Restore(cfg, state, first...); err != nil {
 		return nil, nil, err
 	}
@@ -96,11 +104,7 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 }
 
 // skipLostHistory returns the queue's command for a state past which the grid may have gone. Where no log shows how far, only the clock can bound that.
-func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
-	founded, err := auth.Founded(found.Registry.GetCaCertificate())
-	if err != nil {
-		return nil, fmt.Errorf("the backup describes no grid: %w", err)
-	}
+func skipLostHistory(found *logtail.Recovered, founded time.Time) ([]byte, error) {
 	if now := time.Now(); !now.After(founded) {
 		return nil, fmt.Errorf("this machine's clock says %s, which is before the grid was made; a restore that lacks a store's log needs a right clock", now.Format(time.DateTime))
 	}

@@ -15,7 +15,7 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// All this is for a restore that lacks some store's log, or is told to do without. One that has it all goes on as a new leader would.
+// All this but FileSkipper is for a restore that lacks some store's log, or is told to do without. One that has it all goes on as a new leader would.
 
 // A jump moves counters past all that other histories of the grid can have used, if none rises faster than its rate.
 //
@@ -52,28 +52,49 @@ func (j jump) leaving(roomMs, counter, perSecond uint64) uint64 {
 	return counter + (j.backupMs+restoreMarginMs)/1000*perSecond
 }
 
-func (s *step) jump(c *Restored) (j jump) {
-	taken, founded := s.counters.GetNowMs(), c.GetFoundedMs()
+// newJump takes the times at which the grid was made and the backup taken, either of which may be 0.
+func newJump(founded, taken, now int64) (j jump) {
 	if taken == 0 {
-		taken = s.now
+		taken = now
 	}
-	j.backupMs, j.undated = uint64(max(s.now-taken, 0)), taken > s.now
-	if founded > 0 && s.now > founded {
-		j.gridMs = uint64(s.now - founded)
+	j.backupMs, j.undated = uint64(max(now-taken, 0)), taken > now
+	if founded > 0 && now > founded {
+		j.gridMs = uint64(now - founded)
 	}
 	return j
+}
+
+func (j jump) skipFiles(tx *record.Txn) {
+	files, _ := catalog.Used(tx)
+	catalog.SkipIDs(tx, j.from(files, 1_000_000)-files)
+}
+
+// A FileSkipper stands in for the catalogue during a restore that seems to have all the history, and is never part of a log.
+// Its one command, which is empty, moves files' numbers on all the same. Stores that have gone back to old folders look just like
+// current ones, and caches and pilots know a file with no checksum only by its number. Nobody sees these numbers, so that costs nothing.
+type FileSkipper struct {
+	*catalog.Catalog
+	Founded time.Time
+	Taken   int64 // as in Spent.LastMs
+}
+
+// Apply implements replica.Machine.
+func (f FileSkipper) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
+	tx := &record.Txn{Batch: b}
+	newJump(f.Founded.UnixMilli(), f.Taken, now.UnixMilli()).skipFiles(tx)
+	return nil, tx.Err()
 }
 
 // restored makes a backup safe to go on from. The history that followed it is lost, but stores, caches and pilots
 // remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
-	jump := s.jump(c)
+	jump := newJump(c.GetFoundedMs(), s.counters.GetNowMs(), s.now)
 	s.skipSeeds(c, jump)
 	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
 	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
 	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)
-	files, versions := catalog.Used(&s.Txn)
-	catalog.SkipIDs(&s.Txn, jump.from(files, 1_000_000)-files)
+	jump.skipFiles(&s.Txn)
+	_, versions := catalog.Used(&s.Txn)
 	if c.GetThorough() {
 		highest := max(versions, c.GetVersions())
 		floor := jump.fromVersion(highest)
@@ -165,9 +186,10 @@ func (s *step) forgetUnused(id uint64) {
 type Spent struct {
 	Seeds, RangeSeeds *api.Seeds // the next; nil if it has given none, or they are unknown
 	Versions          uint64
-	Paced             bool // as in Restored
-	Whole             bool // it is all of that history
-	Ruled             bool // every member knew that addition
+	LastMs            int64 // when its queue last changed; 0 if it never has
+	Paced             bool  // as in Restored
+	Whole             bool  // it is all of that history
+	Ruled             bool  // every member knew that addition
 	Wishes
 }
 
@@ -177,7 +199,7 @@ func SpentIn(r pebble.Reader) (Spent, error) {
 	_, err := record.Get(r, countersKey(), c)
 	versions, failure := catalog.HighestVersion(r)
 	wishes, unread := wishesIn(r)
-	return Spent{Seeds: c.GetSeeds(), RangeSeeds: c.GetRangeSeeds(), Versions: uint64(versions), Wishes: wishes}, errors.Join(err, failure, unread)
+	return Spent{Seeds: c.GetSeeds(), RangeSeeds: c.GetRangeSeeds(), Versions: uint64(versions), LastMs: c.GetNowMs(), Wishes: wishes}, errors.Join(err, failure, unread)
 }
 
 // EncodeRestored marshals the command that must be the first after a restore that may have left out some of the history.
