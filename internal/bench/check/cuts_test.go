@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,6 +86,41 @@ func TestAfterACutAJobMustGoOnFromTheFurthestSave(t *testing.T) {
 		n.faults = []timed[history.Fault]{{5, &history.Fault{Event: scenario.Event{Action: scenario.Partition, Kind: scenario.KindRegion, Target: "cut", DurationS: 45}}}}
 		if n.measureReclaims(r); r.Reclaims.BehindAfterCut != want {
 			t.Errorf("from %v s: %+v", resumedS, r.Reclaims)
+		}
+	}
+}
+
+// A handout finishes 30 of 40 steps of a second behind a cut that ends at 50 s. Elsewhere the job has been cut at step 5.
+func TestStepsThatAnotherPieceRunsAgainAfterACutAreCounted(t *testing.T) {
+	for name, c := range map[string]struct {
+		first        int
+		fromS, wantS float64
+	}{
+		"all after the cut":         {5, 60, 25},
+		"some while the cut lasted": {5, 45.5, 15},
+		"all while it lasted":       {5, 10, 0},
+		"only the last that it did": {29, 60, 0},
+	} {
+		j := &job{Job: &scenario.Job{Inputs: []string{"f"}, Slices: 40, ComputeS: 40, Cores: 1}, steps: slices.Repeat([]scenario.Step{{ComputeS: 1}}, 40)}
+		j.records = []*history.Job{{Attempts: []history.Attempt{
+			{ID: "handout", Handout: true, Outlived: true, Region: "cut", BoundS: 6, EndedS: 50, Outcome: "stopped"},
+			{ID: "piece", Piece: c.first, EndStep: 40, BoundS: c.fromS, EndedS: 99, Outcome: history.PieceDone},
+		}}}
+		run := func(attempt string, first, end int, at float64) {
+			for step := first; step < end; step, at = step+1, at+1 {
+				j.runs = append(j.runs, &history.Execution{Attempt: attempt, Step: new(step), FromS: at, ToS: at + 1, SleptS: 1, Saves: 1})
+			}
+		}
+		run("handout", 0, 30, 6)
+		run("piece", c.first, 40, c.fromS)
+		j.foldRuns()
+		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
+		n.Files = []scenario.File{{Name: "f"}}
+		n.CheckpointIntervalS, n.start.LeaseS, n.archive = 1, 1, n.Archive()
+		n.faults = []timed[history.Fault]{{5, &history.Fault{Event: scenario.Event{Action: scenario.Partition, Kind: scenario.KindRegion, Target: "cut", DurationS: 45}}}}
+		n.measureReclaims(r)
+		if n.describeRun(r); r.Reclaims.RedoneByPiecesS != c.wantS || (len(r.Warnings) > 0) != (c.wantS > 0) {
+			t.Errorf("%s: %v s, and the warnings %q", name, r.Reclaims.RedoneByPiecesS, r.Warnings)
 		}
 	}
 }

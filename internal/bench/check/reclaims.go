@@ -34,6 +34,9 @@ type Reclaims struct {
 	BehindAfterCut int `json:"behind_after_cut"`
 	// UnclearAfterCut counts those that were behind by no more than a faster machine could have made up, which the grid cannot see.
 	UnclearAfterCut int `json:"unclear_after_cut"`
+	// RedoneByPieces counts the jobs whose other pieces ran over a save's worth of steps again after a cut, and RedoneByPiecesS is that work.
+	RedoneByPieces  int     `json:"redone_by_pieces"`
+	RedoneByPiecesS float64 `json:"redone_by_pieces_s"`
 	// RedoneAcrossCutsS is the work of jobs that save which was done on both sides of a cut.
 	RedoneAcrossCutsS float64 `json:"redone_across_cuts_s"`
 	// TriesUsed counts the attempts of any sound job that were charged to it, other than for its crashes.
@@ -136,6 +139,7 @@ func (n *Night) measureReclaims(r *Report) {
 			n.judgePiece(j, piece, &r.Reclaims, &l)
 			n.judgeReunion(j, piece, &r.Reclaims)
 		}
+		n.judgeOtherPieces(j, &r.Reclaims)
 		interrupted := slices.ContainsFunc(j.last().Attempts, func(a history.Attempt) bool {
 			return (a.Outcome == "reclaimed" || a.Outcome == "lost" || a.Outcome == "system_fault") && j.execution(a.ID) != nil
 		})

@@ -289,6 +289,9 @@ func (n *Night) describeRun(r *Report) {
 			warn("P4: %d bytes of bound jobs came again to %s, first of %s at %.2f s; report.json lists the evictions", d.EvictedBound, region.Name, first.File, first.AgainS)
 		}
 	}
+	if c := r.Reclaims; c.RedoneByPieces > 0 {
+		warn("P6: after a cut, pieces of %d jobs ran %.1f core-seconds of steps that had finished behind it (known issue 5320)", c.RedoneByPieces, c.RedoneByPiecesS)
+	}
 	if p := r.Pieces; p != nil && p.Lost > 0 && !slices.ContainsFunc(n.faults, mayCostParts) {
 		warn("%d finished pieces ran again, though no cache, region or link had a fault", p.Lost)
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -49,6 +50,36 @@ func (n *Night) judgeReunion(j *job, attempts []history.Attempt, r *Reclaims) {
 			counted, r.BehindAfterCut = true, r.BehindAfterCut+1
 			r.Examples = append(r.Examples, fmt.Sprintf("%s had reached %.2f s in %s by %.2f s; at %.2f s, after the cut, %s in %s lacked %.2f s of that",
 				a.ID, e.ReachedS, a.Region, e.ToS, max(at, next.FromS), heir.ID, heir.Region, lost))
+		}
+	}
+}
+
+// judgeOtherPieces finds the steps that an attempt finished behind a cut, and that a piece with another first step began once the cut was over.
+// judgeReunion cannot see those, since it compares only the attempts of one piece.
+func (n *Night) judgeOtherPieces(j *job, r *Reclaims) {
+	for _, a := range j.last().Attempts {
+		e, cuts := j.execution(a.ID), n.cutsOf([]history.Attempt{a})
+		if e == nil || finished(a) || a.Races != "" || e.Crashed {
+			continue
+		}
+		var redoneS float64
+		var first *history.Execution
+		for _, run := range j.runs {
+			cut := slices.IndexFunc(cuts, func(c scenario.Span) bool { return c.From <= run.ToS && run.ToS < c.To })
+			if run.Attempt != a.ID || run.Saves == 0 || cut < 0 || *run.Step >= len(j.steps) {
+				continue
+			}
+			// Any run after the first other one is made for a reason of its own.
+			i := slices.IndexFunc(j.runs, func(o *history.Execution) bool { return *o.Step == *run.Step && o.Attempt != a.ID })
+			if i >= 0 && j.runs[i].FromS > max(cuts[cut].To, e.ToS) && j.attempt(j.runs[i]).Piece != a.Piece {
+				redoneS, first = redoneS+j.steps[*run.Step].ComputeS, cmp.Or(first, j.runs[i])
+			}
+		}
+		if first != nil && redoneS > n.allowedLoss(j, e, e.ToS, j.attempt(first), first.FromS) {
+			r.RedoneByPieces, r.RedoneByPiecesS = r.RedoneByPieces+1, r.RedoneByPiecesS+redoneS*float64(j.Cores)
+			r.Examples = append(r.Examples, fmt.Sprintf("%s had finished steps in %s by %.2f s; after the cut, %s and other pieces did %.2f s of them again",
+				a.ID, a.Region, e.ToS, first.Attempt, redoneS))
+			return
 		}
 	}
 }

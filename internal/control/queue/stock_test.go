@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestOnlyALoggedStocksHandoutsAreAdopted(t *testing.T) {
@@ -68,4 +69,19 @@ func TestOnlyAPersonsHoldRefusesAHandoutThatHasBegun(t *testing.T) {
 	if m.do(&Command{Kind: &Command_Control{&Control{Action: Control_ACTION_HOLD, Task: task, By: "ann", Lasting: true}}}); commits(3) {
 		t.Error("a job committed though its owner had held it")
 	}
+}
+
+func TestAHandoutThatIsFarOnReturnsToAJobThatHasBeenCut(t *testing.T) {
+	m, info := newMember(t), newInfo("ann", 1)
+	info.Spec.Program.Slices = 40
+	task := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).ID
+	m.do(&Command{Kind: &Command_AddStock{&AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0}}}}}})
+	piece := bindOp(&api.AttemptID{Task: task, Attempt: 1}, 2)
+	piece.Bind.Attempt.EndStep, piece.Bind.Attempt.Steps = 5, 40
+	handout := bindOp(api.NewHandout(&api.AttemptID{Task: task, Attempt: 1}, 7), 1).GetBind()
+	m.do(batchCommand(0, piece, &Op{Adopt: &Adopt{Run: handout, Report: &api.Report{Usage: &api.Usage{NextStep: 30, Saves: 30, SavedS: 3000}}}}))
+	j := m.job(task, 0)
+	rest := j.Piece(5, 40)
+	next, _ := rest.Progress()
+	bugtest.Shows(t, len(j.Earlier) == 2 && rest.Waiting && len(rest.Earlier) == 0 && next == 5, "5320: the later piece knows nothing of the steps that are saved", next)
 }
