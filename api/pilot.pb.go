@@ -855,19 +855,20 @@ func (x *Lesson) GetColumns() *Selection {
 }
 
 type Held struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Phase         Held_Phase             `protobuf:"varint,2,opt,name=phase,proto3,enum=tess.v1.Held_Phase" json:"phase,omitempty"`
-	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`                                  // so far
-	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"`                            // it has saved, would save again and leave if asked, and has not been asked
-	TrimmedTo     uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"`       // the end_step of the last Trim that it has heard, whatever it could give up
-	LoadsSave     bool                   `protobuf:"varint,430,opt,name=loads_save,json=loadsSave,proto3" json:"loads_save,omitempty"`      // it is looking for its job's last save, or fetching that
-	Stuck         bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                                // it cannot end while its pilot's trouble lasts
-	ResultBytes   int64                  `protobuf:"varint,41,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"` // of the outputs that it is storing, once its program has succeeded
-	UnsentBytes   int64                  `protobuf:"varint,42,opt,name=unsent_bytes,json=unsentBytes,proto3" json:"unsent_bytes,omitempty"` // of result_bytes, those that have yet to leave the machine
-	Pace          *Pace                  `protobuf:"bytes,150,opt,name=pace,proto3" json:"pace,omitempty"`                                  // once it has finished a step of several
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Phase          Held_Phase             `protobuf:"varint,2,opt,name=phase,proto3,enum=tess.v1.Held_Phase" json:"phase,omitempty"`
+	Usage          *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`                                             // so far
+	Movable        bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"`                                       // it has saved, would save again and leave if asked, and has not been asked
+	TrimmedTo      uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"`                  // the end_step of the last Trim that it has heard, whatever it could give up
+	LoadsSave      bool                   `protobuf:"varint,430,opt,name=loads_save,json=loadsSave,proto3" json:"loads_save,omitempty"`                 // it is looking for its job's last save, or fetching that
+	BringsSoftware bool                   `protobuf:"varint,5660,opt,name=brings_software,json=bringsSoftware,proto3" json:"brings_software,omitempty"` // it is fetching or unpacking its sent files, image or software
+	Stuck          bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                                           // it cannot end while its pilot's trouble lasts
+	ResultBytes    int64                  `protobuf:"varint,41,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`            // of the outputs that it is storing, once its program has succeeded
+	UnsentBytes    int64                  `protobuf:"varint,42,opt,name=unsent_bytes,json=unsentBytes,proto3" json:"unsent_bytes,omitempty"`            // of result_bytes, those that have yet to leave the machine
+	Pace           *Pace                  `protobuf:"bytes,150,opt,name=pace,proto3" json:"pace,omitempty"`                                             // once it has finished a step of several
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Held) Reset() {
@@ -938,6 +939,13 @@ func (x *Held) GetTrimmedTo() uint32 {
 func (x *Held) GetLoadsSave() bool {
 	if x != nil {
 		return x.LoadsSave
+	}
+	return false
+}
+
+func (x *Held) GetBringsSoftware() bool {
+	if x != nil {
+		return x.BringsSoftware
 	}
 	return false
 }
@@ -3844,7 +3852,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11output_capability\x18\x04 \x01(\tR\x10outputCapability\"Z\n" +
 	"\x06Lesson\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12,\n" +
-	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\xb0\x03\n" +
+	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\xda\x03\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
@@ -3854,7 +3862,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\x12\x1e\n" +
 	"\n" +
-	"loads_save\x18\xae\x03 \x01(\bR\tloadsSave\x12\x14\n" +
+	"loads_save\x18\xae\x03 \x01(\bR\tloadsSave\x12(\n" +
+	"\x0fbrings_software\x18\x9c, \x01(\bR\x0ebringsSoftware\x12\x14\n" +
 	"\x05stuck\x18( \x01(\bR\x05stuck\x12!\n" +
 	"\fresult_bytes\x18) \x01(\x03R\vresultBytes\x12!\n" +
 	"\funsent_bytes\x18* \x01(\x03R\vunsentBytes\x12\"\n" +

@@ -49,6 +49,7 @@ type attempt struct {
 	phase       api.Held_Phase
 	usage       *api.Usage
 	loadsSave   bool
+	unpacks     bool                            // its software
 	loaded      bool                            // it has been heard to begin that and to end
 	ledBy       *api.Usage                      // of an attempt that is over, until the two have been compared
 	whenRaced   *api.Usage                      // nil under a new leader

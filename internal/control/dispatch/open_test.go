@@ -19,6 +19,23 @@ func TestWhyDoesNotBlameTheInputsOfAJobThatHasNone(t *testing.T) {
 	}
 }
 
+func TestWhyDoesNotBlameTheInputsWhileSoftwareIsUnpacked(t *testing.T) {
+	s, _ := schedule.New(schedule.Config{Lease: 1, HalfLife: 1}, nil)
+	unpacking := &attempt{pilot: &pilot{site: &site{}}, phase: api.Held_PHASE_FETCHING, stalled: true, unpacks: true}
+	why := (&reconciler{stocks: s.Stocks(), health: &health.Grid{}}).whyRunning(unpacking)
+	if strings.Contains(why, "inputs") || !strings.Contains(why, "software") {
+		t.Error(why)
+	}
+}
+
+func TestWhyDoesNotBlameRequireForPilotsThatAreOnlyTooOld(t *testing.T) {
+	for tag, want := range map[string]bool{api.RuledTag: false, "gpu": true} {
+		if what, help := lackTags([]string{tag}); strings.Contains(help, "--require") != want {
+			t.Errorf("for %s: %s: %s", tag, what, help)
+		}
+	}
+}
+
 func TestARacerLeadsWithinAStep(t *testing.T) {
 	leads := func(rivalsCPU float64) bool {
 		racer := &attempt{task: &queue.Task{SaveEveryS: 10}, usage: &api.Usage{WallS: 100, CpuS: 100}}

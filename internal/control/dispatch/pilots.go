@@ -309,6 +309,7 @@ func (r *reconciler) hearHeld(a *attempt, h *api.Held) {
 	was := a.usage
 	a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
 	r.hours.Hear(&a.stint, was, a.usage, a.phase == api.Held_PHASE_UPLOADING, r.now)
+	a.unpacks = h.GetBringsSoftware()
 	r.hearLoading(a, h.GetLoadsSave())
 	defer r.judgeLead(a)
 	r.hearUnsaved(a, was)

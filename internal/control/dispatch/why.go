@@ -75,6 +75,8 @@ func (r *reconciler) whyRunning(a *attempt) string {
 		return fmt.Sprintf("it computes on %s, but its program cannot be saved just now, so a reclaim would cost all since the last save: %s", where, a.usage.GetDeclined())
 	case a.loadsSave:
 		return fmt.Sprintf("on %s it is waiting for its last save; `tess grid` shows any caches that are down", where)
+	case a.unpacks:
+		return fmt.Sprintf("on %s it is waiting for its software or sent files to be fetched and unpacked", where)
 	case a.stalled:
 		return fmt.Sprintf("on %s it is waiting for its inputs to reach region %s", where, p.region)
 	}
@@ -131,11 +133,12 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("no pilot takes work at the moment; it starts when a site lends a machine")
 		return lines
 	}
+	tagsLacked, tagsHelp := lackTags(n.Tags)
 	for _, lack := range []struct {
 		pilots     int
 		what, help string
 	}{
-		{w.LackTags, lackTags(n.Tags), "check --require and --site"},
+		{w.LackTags, tagsLacked, tagsHelp},
 		{w.Lack[resource.Cores], fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
 		{w.Lack[resource.Memory], "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
 		{w.Lack[resource.Disk], "lack disk (it needs " + units.Size(w.Disk).Human() + " with its " + stored + ")", lessDisk},
@@ -175,6 +178,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("%d pilots fit it, and all are busy; %s", w.Fit, whyOrder(w))
 	default:
 		say("%d pilots fit it, and %d have room", w.Fit, w.FitFree)
+	}
+	if w.FitFree == 0 && w.OwnHeld > 0 {
+		say("your pool holds %d idle slots, which only its own work can use: shut it down to free them", w.OwnHeld)
 	}
 	if line := whyData(w); line != "" {
 		say("%s", line)
@@ -240,14 +246,14 @@ func whyData(w schedule.Wait) string {
 }
 
 // lackTags leaves out the tags that every pilot of this release has.
-func lackTags(tags []string) string {
+func lackTags(tags []string) (what, help string) {
 	asked := slices.DeleteFunc(slices.Clone(tags), api.IsBuildTag)
 	if len(asked) == 0 {
-		return "run too old a release of tess"
+		return "run too old a release of tess", "ask a site to upgrade its pilots"
 	}
 	text := "lack a tag (it requires " + strings.Join(asked, ", ") + ")"
 	if len(asked) < len(tags) {
 		text += " or run too old a release of tess"
 	}
-	return text
+	return text, "check --require and --site"
 }

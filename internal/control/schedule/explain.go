@@ -27,6 +27,7 @@ type Wait struct {
 	Avoided    int  // and of those, the ones that it keeps away from, since it has failed there
 	Backlogged int  // or that do not take it, since other outputs wait to leave there
 	Jammed     int  // or since the jobs there wait for their caches or their site's link already
+	OwnHeld    int  // slots that are held, idle, for its user's pool
 	Capped     bool // its user runs as many jobs as a user may
 	Draining   bool // a pilot is making room for it
 	// Its task is in turn, or else goes by fair share after those that are.
@@ -72,6 +73,9 @@ func (s *Scheduler) Explain(spec Job) Wait {
 	}
 	j := s.find(spec.ID.JobID, func(j *state.Job) bool { return overlaps(j, spec) })
 	w.Capped, w.Draining = t.Owner.Capped, j != nil && j.Reserved != nil
+	if h := s.holds.byUser[t.Owner]; h != nil && t.HoldSlots == 0 && !t.Borrows {
+		w.OwnHeld = len(h.idle)
+	}
 	n, tags := spec.Needs, state.Class{Tags: spec.Needs.Tags}
 	w.Time, w.Disk = n.Time, t.MachineDisk(n.Disk)
 	if j != nil {

@@ -141,3 +141,12 @@ func TestAFullPoolsWorkGoesToColdSlotsOnlyIfItLasts(t *testing.T) {
 		t.Error("the first two gave up no steps")
 	}
 }
+
+func TestAUsersOtherTaskIsToldOfTheSlotsThatTheirPoolHolds(t *testing.T) {
+	g, _, other := heldRig(t)
+	for task, want := range map[uint64]int{g.submit(Task{User: "u"}, Job{}): 2, other: 0} {
+		if w := g.Explain(Job{ID: AttemptID{JobID: JobID{Task: task}}}); w.OwnHeld != want {
+			t.Errorf("task %d is told of %d", task, w.OwnHeld)
+		}
+	}
+}

@@ -86,6 +86,7 @@ type Attempt struct {
 
 	stopped       bool                      // the program was, during this step, for long enough to time a read out
 	filled        float64                   // the share of a parcel that its finished steps' names take
+	bringing      atomic.Bool               // see BringsSoftware
 	freeUntil     atomic.Pointer[time.Time] // see startsAgain
 	rewrites      []string                  // the sent files that its program seems to change under their old dates
 	vacated       bool
@@ -127,6 +128,9 @@ func (a *Attempt) Movable() bool { return a.savesWithinSteps() && a.meter.Saving
 func (a *Attempt) savesWithinSteps() bool {
 	return a.b.GetProgram().GetCheckpoint() != "" || a.autoSaves()
 }
+
+// BringsSoftware reports whether the job's sent files, image or software are being fetched or unpacked.
+func (a *Attempt) BringsSoftware() bool { return a.bringing.Load() }
 
 // Starved is how long the job has now been waiting for data without getting any.
 func (a *Attempt) Starved() time.Duration { return a.meter.Starved() }
@@ -324,7 +328,9 @@ func (a *Attempt) bring(ctx context.Context) error {
 	if a.opts.Bringing != nil && a.setup.bringsSoftware() {
 		brought = a.opts.Bringing()
 	}
+	a.bringing.Store(a.setup.bringsSoftware())
 	err := a.setup.bringSoftware(ctx)
+	a.bringing.Store(false)
 	brought()
 	if err != nil {
 		return err

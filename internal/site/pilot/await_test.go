@@ -36,5 +36,7 @@ func TestAJobThatWaitsForItsSentFilesIsStuckWhereNoStoreAnswers(t *testing.T) {
 	})
 	if len(c.GetReports()) > 0 || c.GetHeld()[0].GetPhase() != api.Held_PHASE_FETCHING || c.GetTrouble() != api.Trouble_TROUBLE_STORES {
 		t.Errorf("it says %v", c.SyncRequest)
+	} else if !c.GetHeld()[0].GetBringsSoftware() {
+		t.Error("it does not say what it waits for")
 	}
 }

@@ -209,7 +209,7 @@ func (s *slot) describe(req *api.SyncRequest) {
 	if s.logsCapability != "" { // or the leader would answer at once, again and again
 		return
 	}
-	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo}
+	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo, BringsSoftware: s.attempt.BringsSoftware()}
 	if s.result != nil {
 		held.ResultBytes, held.UnsentBytes = s.result.Parcel.Size, s.result.Unsent()
 	}
