@@ -171,7 +171,7 @@ func checkDistinct(chosen []choice) error {
 	return nil
 }
 
-// numbered replaces the names among an option's tasks by their numbers. It opens the grid only if there are any.
+// numbered replaces the names among an option's tasks by their numbers, each once. It opens the grid only if there are any.
 func numbered(cmd *cobra.Command, values []string) (numbers []string, _ error) {
 	for _, value := range values {
 		if !isName(value) {
@@ -191,7 +191,9 @@ func numbered(cmd *cobra.Command, values []string) (numbers []string, _ error) {
 		}
 		note(cmd, "%s names %s%s.", value, counted(len(chosen), "task"), someOf(chosen))
 		for _, one := range chosen {
-			numbers = append(numbers, one.String())
+			if number := one.String(); !slices.Contains(numbers, number) && !slices.Contains(values, number) {
+				numbers = append(numbers, number)
+			}
 		}
 	}
 	return numbers, nil

@@ -65,6 +65,7 @@ func TestNamesPatternsAndStatesSelectTasks(t *testing.T) {
 		}
 	}
 	ends(0, "dy", "logs", submit("next", "cat {input}", "--wait", "--input-task", "ul18/dy", "--after", "ul18/*")+".0")
+	g.Run("submit", "--dry-run", "--input-task", "ul18/dy", "--input-task", "ul18/d*", "--", "cat", "{input}") // two patterns may fit one task
 
 	t.Log("a task that was submitted again never counts beside the first")
 	again := submit("ul18/dy", "echo dy >out", "--output", "out", "--wait")
