@@ -115,7 +115,7 @@ func storeDown(store *api.Node, status *api.NodeStatus) problem {
 	if status.GetHoldings() == "" && len(status.GetProblems()) > 0 {
 		state += " (" + status.GetProblems()[0] + ")"
 	}
-	return problem{check: checkSingleCopy, text: fmt.Sprintf("store %s %s, so the outputs on it have one copy until the others have repaired them", store.GetName(), state)}
+	return problem{check: checkSingleCopy, text: fmt.Sprintf("store %s %s, so the outputs on it lack a copy until the others have repaired them", store.GetName(), state)}
 }
 
 // reported is what a server says against itself.
@@ -149,7 +149,8 @@ func loneSite(nodes []*api.NodeState) []problem {
 		return nil
 	}
 	return []problem{{check: checkNoCommits, text: fmt.Sprintf("the only stores that are up are at site %s, and no job commits until a second site has its output: "+
-		"bring back a store of another site, or add one. To go on with one site, drain the stores of the others", up[0].GetSite())}}
+		"bring back a store of another site, or add one. To go on with one site, drain the stores of the others. "+
+		"If there were three sites or more, you must also give those stores up for good, with `tess admin quorum lost NAME`", up[0].GetSite())}}
 }
 
 // findWarnings says what one more fault would make a problem. That fails no check: a store can still be restarted or upgraded safely.
