@@ -74,3 +74,12 @@ The machine's load was 120 to 470 on 32 cores, so only the direction is sure.
 
 So an answer takes 1 to 2 ms longer, and a fixed crowd that waits for each answer commits about a quarter less. A night needs about 70 commits a second.
 One run stalled for 4 s. We take that for the shared disk, since it did not recur in memory, but did not show it. Distant stores were not measured.
+
+## A restore that cannot know (5093)
+
+A test put every store back to an old folder, restored, and added a file with the path and size of a forgotten one. Its job read the forgotten bytes, since caches know a file with no checksum by its number.
+
+Every restore now moves files' numbers on by the grid's age, as one that lacks a log always did. Nobody sees those numbers, so running jobs go on. The step is the restore's own, and is in no log.
+The restore also says that its claim rests on the stores' folders, and when its queue last changed, which an operator can hold against what users last did.
+
+Tasks' numbers, versions and seeds are still given again. To skip those too would show after every sound restore, and ends running jobs. To ask caches for the newest point that they have seen is the sample that this entry deleted.

@@ -111,6 +111,16 @@ def test_a_pool_reads_its_columns_only_at_first(own_grid):
     assert bytes_read(tasks[-1]) < bytes_read(tasks[0]) / 10
 
 
+@pytest.mark.xfail(reason="5423: a worker keeps its events until idle has passed", raises=AssertionError, strict=True)
+def test_a_pool_that_is_shut_down_leaves_no_events_on_its_pilot(own_grid):
+    read = []
+    for _ in range(2):
+        with tess.Pool(slots=1, idle="1h") as pool:
+            (task := pool.map(count, "wide", columns="x1*")).result()
+        read.append(bytes_read(task))
+    assert read[1] > read[0] / 2
+
+
 def test_a_shelf_gives_nothing_that_is_damaged_or_incomplete(monkeypatch):
     monkeypatch.setattr(Shelf, "file", None)
     monkeypatch.setattr(Shelf, "room", 0)

@@ -263,6 +263,12 @@ def test_reuse_sample_delivery_and_pools(grid, tmp_path):
         assert [pool.map(numbers, input_task=skim).result().tolist() for _ in range(2)] == [want, want]
 
 
+@pytest.mark.filterwarnings("ignore:.*sample")
+def test_a_sample_that_picks_no_entry_says_so(grid):
+    with pytest.raises(tess.Error, match="no entries, in its files or its sample"):
+        tess.map(thirds, "tree", write="s.parquet", sample="0.0001%").result()
+
+
 def test_usage():
     for options in ({"write": "a/b.root"}, {"write": "skim.csv"}, {"write": "s.root", "reduce": max}):
         with pytest.raises(tess.UsageError, match="write"):

@@ -17,6 +17,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // newRuled returns a member of a grid that has no matchmaker of release 0.8 left.
@@ -389,4 +390,15 @@ func TestWhatFailedJobsLeaveOutIsKnownWithoutTheirVolume(t *testing.T) {
 		}
 		m.check(m.do(&Command{Kind: &Command_Sweep{&Sweep{TimesHolds: true, NamesHolds: true, DueHolds: []uint64{waiting}}}}).Err)
 	}
+}
+
+func TestAnOutputWhoseJobsRecordIsLost(t *testing.T) {
+	m := newRuled(t)
+	task := m.runAll(newInfo("ada", 1))
+	m.archiveAll(1 << 20)
+	clear(m.stores)
+	v, err := Read(m.reader(), task)
+	m.check(err)
+	_, err = v.Job(0)
+	bugtest.Shows(t, errors.Is(err, ErrArchived), "5402: nothing else says which object is the job's output", err)
 }

@@ -23,6 +23,7 @@ import (
 	"example.org/tess/internal/data/origin/archive"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/node/nodetest"
@@ -41,6 +42,7 @@ type site struct {
 	stop      func()
 	location  string
 	spoolSize int64
+	hashAhead bool
 	client    *http.Client
 	hashes    sync.Map
 	setHashes atomic.Int64
@@ -82,7 +84,7 @@ func (s *site) start() {
 	s.check(err)
 	n := s.Join(&api.Node{Name: "origin", Role: api.Role_ROLE_ORIGIN, Address: s.origin.Address}, s.origin.Dir)
 	s.origin, s.stop = n, s.Run(n, func(ctx context.Context) error {
-		return Run(ctx, n, Config{Archive: a, AccessLog: s.log, SpoolSize: s.spoolSize})
+		return Run(ctx, n, Config{Archive: a, AccessLog: s.log, SpoolSize: s.spoolSize, HashAhead: s.hashAhead})
 	})
 }
 
@@ -193,6 +195,30 @@ func TestAChangedFileIsCaughtEvenByAnOriginThatLostItsDisk(t *testing.T) {
 	parceltest.Flip(t, s.dir, s.data)
 	s.start()
 	s.mustBeSetAside("BLAKE3")
+}
+
+func TestDayWorkOnAnOldVersionOfAFileThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil)
+	s.check(s.read())
+	s.stop()
+	s.check(os.RemoveAll(s.origin.Dir))
+	old := s.entry
+	logged, _ := s.hashes.Load(old.Id)
+	old.Hash = logged.([]byte)
+	s.entry, s.data, s.hashAhead = &api.File{Id: 2, Path: old.Path, Size: old.Size}, parceltest.Noise("replaced", len(s.data)), true
+	s.write(s.data)
+	s.start()
+	s.check(s.outcome())
+	client := api.NewArchiveClient(dial.WithToken(s.client.Transport, func() string { return s.token(api.Role_ROLE_MATCHMAKER) }), "https://"+s.origin.Address)
+	waittest.Until(t, "day work ends", func() bool {
+		resp, err := client.HashAhead(t.Context(), &api.HashAheadRequest{File: old, Lead: true})
+		s.check(err)
+		return resp.GetOutcome() == api.HashAheadResponse_OUTCOME_NOT_THIS
+	})
+	waittest.Until(t, "the report, unless 5283 is fixed", func() bool { return len(s.Status("origin").GetProblems()) > 0 })
+	problems := strings.Join(s.Status("origin").GetProblems(), "")
+	bugtest.Shows(t, strings.Contains(problems, "bad replicas"), "5283: an origin that serves the new version reports a problem", problems)
 }
 
 func TestADamagedTreeIsMadeAgain(t *testing.T) {

@@ -1,11 +1,14 @@
 package sandbox
 
 import (
+	"fmt"
+	"net"
 	"os"
 	"strings"
 	"testing"
 
 	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/trace"
 )
 
@@ -51,4 +54,22 @@ func TestANewNameWhereTheKernelRemembersNone(t *testing.T) {
 	put(t, site+"/another's", "")
 	_ = os.WriteFile(ownFolder(c.dir, site)+"/"+witness, nil, 0o644) // the cache then has it as missing no more; on a network's disk it never had
 	bugtest.Shows(t, c.Gained(false) != nil, "4464: a run that has looked for nothing is discarded", nil)
+}
+
+func TestADatagramToAnAddressThatIsBarredSingly(t *testing.T) {
+	own, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	must(t, err)
+	defer own.Close()
+	at := own.LocalAddr().(*net.UDPAddr).AddrPort()
+	out := saidByPython(t, fenced(t, at), fmt.Sprintf("from socket import *\nprint(socket(type=SOCK_DGRAM).sendto(b'x', ('127.0.0.1', %d)))", at.Port()))
+	bugtest.Shows(t, out == "1", "5533: it is sent", out)
+}
+
+func TestAConfinedProgramCallsAnAbstractSocketOutsideItsSandbox(t *testing.T) {
+	name := fmt.Sprint("tess-test-confined-", os.Getpid())
+	own, err := net.Listen("unix", "@"+name)
+	must(t, err)
+	defer own.Close()
+	out := try(t, confined(t, fence.Confinement{GridOnly: true}), fmt.Sprintf(`print(socket(AF_UNIX).connect_ex('\0%s'))`, name))
+	bugtest.Shows(t, out == "0", "5465: it connects", out)
 }

@@ -172,7 +172,7 @@ class MapTask(Task, Generic[T]):
         if len(results) > 1:
             raise Error(f"there is a result for each of {', '.join(results)}: call results()")
         if not results:
-            raise Error(f"no file of task {self.id} has any entries, so the function was never called")
+            raise Error(f"task {self.id} has no entries, in its files or its sample, so the function was never called")
         return results.popitem()[1]
 
     def results(

@@ -391,6 +391,29 @@ def unhidden():
     open("/proc/self/schedstat" if os.path.exists("/proc/self/schedstat") else "/proc/self/sched").read()
 
 
+def mapped_only(name, then):
+    """Map the first of a new file's two pages, and close it."""
+    libc.mmap.restype = libc.mremap.restype = ctypes.c_void_p
+    with open(name, "w+b", 0) as file:
+        file.write(b"x" * 8192)
+        then(file)
+        return libc.mmap(None, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0)
+
+
+def grows():
+    at = mapped_only("deleted", lambda file: os.remove(file.name))
+    yield
+    assert ctypes.string_at(libc.mremap(ctypes.c_void_p(at), 4096, 8192, 1), 8192) == b"x" * 8192
+
+
+def locked():
+    mapped_only("locked", lambda file: fcntl.flock(file, fcntl.LOCK_EX))
+    is_free = lambda: subprocess.run(["flock", "-n", "locked", "true"]).returncode == 0
+    assert not is_free()
+    yield
+    print(is_free(), file=open("free", "w"))
+
+
 def holds(make):
     def program():
         kept = make()
@@ -419,7 +442,7 @@ limited, adjusted = (
     holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))),
     holds(lambda: libc.adjtimex(ctypes.create_string_buffer(512))),
 )
-terminal = holds(os.openpty)
+terminal, large = holds(os.openpty), holds(lambda: os.urandom(16 << 20))
 
 
 def connected():
