@@ -48,6 +48,14 @@ def listed() -> set[str]:
     return set(re.findall(r"^\| (\d+) \|", page, re.MULTILINE))
 
 
+def untested() -> set[str]:
+    """Return the listed numbers that have no script, that no test expects to fail, and that the list does not own up to."""
+    tests = [*HERE.parent.glob("internal/**/*_test.go"), *HERE.parent.glob("python/tests/*.py")]
+    named = {number for test in tests for number in re.findall(r'"(\d+): ', test.read_text())}
+    opening = (HERE.parent / "docs/known-issues.md").read_text().partition("\n## ")[0]
+    return listed() - named - {bug(script) for script in HERE.glob("[0-9]*")} - set(re.findall(r"\d+", opening))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bugs", nargs="*", help="numbers; by default all")
@@ -56,6 +64,8 @@ def main() -> None:
     scripts = sorted(HERE.glob("[0-9]*"))
     if unlisted := {bug(script) for script in scripts} - listed():
         sys.exit(f"docs/known-issues.md lacks {', '.join(sorted(unlisted))}")
+    if lacking := untested():
+        sys.exit(f"no test names {', '.join(sorted(lacking))}, and docs/known-issues.md does not say so")
     chosen = [script for script in scripts if bug(script) in options.bugs or not options.bugs]
     logs = Path(tempfile.mkdtemp(prefix="tess-known-issues-"))
     with ThreadPoolExecutor(options.j) as pool:
