@@ -54,6 +54,9 @@ type Config struct {
 
 	// Damaged is called when a read, which then fails, finds a table corrupt or missing. If it is nil, Fatal is.
 	Damaged func(error)
+
+	// Compactions is Pebble's own scheduler if it is nil.
+	Compactions pebble.CompactionScheduler
 }
 
 // A Disk is an open database. One Write, one Apply and any number of reads may run at once.
@@ -93,6 +96,7 @@ func Open(cfg Config) (*Disk, error) {
 		L0StopWritesThreshold: 64, LBaseMaxBytes: 4 * cfg.Memory,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 	}
+	d.opts.Experimental.CompactionScheduler = cfg.Compactions
 	retry := pebbleio.Retry(cfg.Logger)
 	d.opts.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
 		abort(err)
@@ -106,7 +110,7 @@ func Open(cfg Config) (*Disk, error) {
 	// This refuses a newer Pebble's files, which must not be taken for damaged ones.
 	_, err := pebble.Peek(cfg.Dir, cfg.FS)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		d.db, err = pebble.Open(cfg.Dir, d.opts)
+		d.db, err = pebbleio.Open(cfg.Dir, d.opts)
 		err = blame(err)
 	}
 	if err != nil {

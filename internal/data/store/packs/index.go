@@ -209,7 +209,7 @@ func (s *Store) load() error {
 		},
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	index, err := pebble.Open(s.path("index"), opts)
+	index, err := pebbleio.Open(s.path("index"), opts)
 	if err != nil {
 		return err
 	}
