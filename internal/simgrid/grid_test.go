@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
@@ -272,7 +273,9 @@ func (g *grid) serve(ctx context.Context, m *machine, host *simnet.Host) error {
 func (g *grid) play(ctx context.Context, n *node.Node) error {
 	switch n.Role {
 	case api.Role_ROLE_MATCHMAKER:
-		return matchmaker.Run(ctx, n)
+		return matchmaker.RunWith(ctx, n, func() pebble.CompactionScheduler {
+			return pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+		})
 	case api.Role_ROLE_RELAY:
 		return relay.Serve(ctx, n)
 	case api.Role_ROLE_STORE:

@@ -147,6 +147,9 @@ func (p *program) count(args []string) error {
 	check(os.MkdirAll(p.path("state"), 0o700))
 	done, _ := p.read([]string{"state/done"}) // there is none at first
 	resumed := strings.Count(done, "\n")
+	if resumed < p.grid.reach(args[1], 0) {
+		p.grid.note("%s goes back to line %d, in %s", args[1], resumed, p.box.Work())
+	}
 	if lost := (p.grid.reach(args[1], resumed) - resumed) * must(strconv.Atoi(args[0])); lost > saveEvery+saveEvery/4 && p.grid.oneSave {
 		p.grid.failf("%s goes on from line %d, and has lost %d s", args[1], resumed, lost)
 	}

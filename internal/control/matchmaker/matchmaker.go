@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
@@ -52,13 +53,16 @@ func (m machines) config(dir, name, address string) replica.Config {
 }
 
 // Run serves until ctx ends. If the member's disk fails, the process starts again.
-func Run(ctx context.Context, n *node.Node) error {
+func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, nil) }
+
+// RunWith is Run for a node that shares its process, with other schedulers of compactions than Pebble's. That one's timer would outlive a database that has failed.
+func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.CompactionScheduler) error {
 	m := newMachines()
 	n.Keys.Reprieve(m.registry.Reprieved)
 	peers := newPeers(n)
 	defer peers.close()
 	cfg := peers.configure(m.config(n.Dir, n.Name, n.Address))
-	cfg.Files, cfg.Logger = pebbleio.Through(n.Folder), n.Log
+	cfg.Files, cfg.Logger, cfg.Compactions = pebbleio.Through(n.Folder), n.Log, compactions
 	cfg.Seeds = func() []string {
 		return append(n.MatchmakerAddresses(), m.tail.Ledger().GetSuccession().GetMatchmakers()...)
 	}

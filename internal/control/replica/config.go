@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/control/replica/core"
@@ -89,6 +90,9 @@ type Config struct {
 
 	// MayJoin reports whether a process may be admitted, or take a member's place. It is called as Seeds is. Nil means that any may.
 	MayJoin func(name, address string) bool
+
+	// Compactions, if set, makes the scheduler for each database that is opened.
+	Compactions func() pebble.CompactionScheduler
 
 	Logger *slog.Logger // nil discards
 }

@@ -120,7 +120,11 @@ func (r *Replica) load() (saved core.Saved, err error) {
 }
 
 func openDisk(cfg Config, fs vfs.FS, fatal, damaged func(error)) (*disk.Disk, error) {
-	return disk.Open(disk.Config{FS: fs, Dir: cfg.Dir, Machines: cfg.Machines, Logger: cfg.Logger, Memory: memory, Fatal: fatal, Damaged: damaged})
+	opening := disk.Config{FS: fs, Dir: cfg.Dir, Machines: cfg.Machines, Logger: cfg.Logger, Memory: memory, Fatal: fatal, Damaged: damaged}
+	if cfg.Compactions != nil {
+		opening.Compactions = cfg.Compactions()
+	}
+	return disk.Open(opening)
 }
 
 func (r *Replica) tick() {
