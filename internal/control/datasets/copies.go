@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,7 @@ import (
 // If a list named the path, and not every origin told whether it has it, any may have a newer version or the only sound copy, so all have a say.
 
 // hashPatience is how long an origin has to say how its reading is going, which it does within a second.
+// Each step of reaching it adds the time so far, so a far origin is heard, and a dead one costs no more.
 const hashPatience = 5 * time.Second
 
 // Replicas returns the handler of the origins' questions about each other's copies.
@@ -100,13 +102,13 @@ func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.F
 }
 
 func (svc *Service) askEach(ctx context.Context, origins []*api.Node, f *api.File, adler32 *uint32, round string) map[string]*api.HashResponse {
-	ctx, cancel := context.WithTimeout(ctx, hashPatience)
-	defer cancel()
 	answers := map[string]*api.HashResponse{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, origin := range origins {
 		all.Go(func() {
+			ctx, cancel := patientWithDistance(ctx)
+			defer cancel()
 			replica := &api.File{Path: cmp.Or(f.GetPathsAt()[origin.GetName()], f.GetPath()), Size: f.GetSize(), Adler32: adler32}
 			answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: replica, Round: round})
 			if err == nil {
@@ -118,6 +120,14 @@ func (svc *Service) askEach(ctx context.Context, origins []*api.Node, f *api.Fil
 	}
 	all.Wait()
 	return answers
+}
+
+// patientWithDistance returns the context of one call on a new connection: see hashPatience.
+func patientWithDistance(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	began, limit := time.Now(), time.AfterFunc(hashPatience, cancel)
+	reached := func() { limit.Reset(hashPatience + time.Since(began)) }
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeStart: reached, GotConn: func(httptrace.GotConnInfo) { reached() }}), cancel
 }
 
 // SetHash implements api.CustodyHandler.
