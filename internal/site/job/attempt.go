@@ -33,8 +33,8 @@ type Options struct {
 	Notice Notice
 	// Fetching, if set, is told when the attempt starts and stops waiting for its data.
 	Fetching func(bool)
-	// Bringing, if set, is called when it starts to fetch its sent files, image and software, which are in the stores.
-	Bringing func() (done func())
+	// NeedsStores, if set, is called when it cannot go on without them: to fetch its sent files, image and software, or for a save that no cache takes.
+	NeedsStores func() (done func())
 	// Admit, if set, is called before any program runs, and waits until its cores and memory are free. Inputs arrive meanwhile.
 	Admit func()
 	// Ended, if set, is called when there is a result and no more programs will run, a moment before Run returns.
@@ -325,8 +325,8 @@ func (a *Attempt) prepare(ctx context.Context) error {
 // bring gets the job's software, and the progress that it has made elsewhere.
 func (a *Attempt) bring(ctx context.Context) error {
 	brought := func() {}
-	if a.opts.Bringing != nil && a.setup.bringsSoftware() {
-		brought = a.opts.Bringing()
+	if a.opts.NeedsStores != nil && a.setup.bringsSoftware() {
+		brought = a.opts.NeedsStores()
 	}
 	a.bringing.Store(a.setup.bringsSoftware())
 	err := a.setup.bringSoftware(ctx)

@@ -159,7 +159,7 @@ func (a *Attempt) load(ctx context.Context) error {
 }
 
 func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saves.Saver {
-	cfg := saves.Config{Binding: a.b, Spool: a.spool, Meter: a.meter, Settings: a.runner.cfg.Settings, Abort: abort}
+	cfg := saves.Config{Binding: a.b, Spool: a.spool, Meter: a.meter, Settings: a.runner.cfg.Settings, Abort: abort, NeedsStores: a.opts.NeedsStores}
 	if a.saves() {
 		cfg.Keeper, cfg.Races = a.runner.cfg.Checkpoints, a.b.GetRace() != nil
 	}

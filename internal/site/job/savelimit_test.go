@@ -205,3 +205,25 @@ func TestStepsGoOnWhenTheirCachesAreGone(t *testing.T) {
 	m.settings.LeaseS, m.onSave = 0.1, func(context.Context) error { return liveness.ErrSilent }
 	m.run(staying(m, "sleep 0.1; echo $n >out")).gives(map[string]string{"out": "1\n2\n"})
 }
+
+func TestAJobNeedsTheStoresOnlyWhileItWaitsForASaveThatNoServerHasTaken(t *testing.T) {
+	m := newMachine(t)
+	var tries, needs atomic.Int64
+	m.onSave = func(context.Context) error {
+		try := tries.Add(1)
+		if refused := try == 2 || try == 3; (needs.Load() == 1) != refused {
+			t.Errorf("at try %d it has %d needs", try, needs.Load())
+		}
+		if try <= 2 {
+			return liveness.ErrSilent
+		}
+		return nil
+	}
+	m.runWith(tickers()["live"], Options{NeedsStores: func() func() {
+		needs.Add(1)
+		return func() { needs.Add(-1) }
+	}}).gives(map[string]string{"out": "150\n"})
+	if tries.Load() < 4 || needs.Load() != 0 {
+		t.Errorf("after %d tries it has %d needs", tries.Load(), needs.Load())
+	}
+}

@@ -53,8 +53,8 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		vacate()
 		s.enter(api.Held_PHASE_UPLOADING)
 	}
-	bringing := func() func() { return l.health.callStores(b.GetId()) }
-	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Bringing: bringing, Admit: admit, Ended: ended, Teach: s.teach})
+	needsStores := func() func() { return l.health.callStores(b.GetId()) }
+	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, NeedsStores: needsStores, Admit: admit, Ended: ended, Teach: s.teach})
 	l.working.Go(func() {
 		defer s.attempt.Close()
 		if b.GetAwaitStores() {

@@ -67,6 +67,9 @@ type Config struct {
 	Meter    *meter.Meter
 	Settings func() *api.Settings
 	Abort    func(error) // ends the attempt
+	// NeedsStores, if set, is called while the job waits for a save that no server has taken. A pilot that reaches
+	// no store then says so, and the job moves to another before it would go on unsaved where it could never commit.
+	NeedsStores func() (done func())
 }
 
 // Start returns a saver that works until ctx ends or it is stopped.
@@ -150,6 +153,16 @@ func (s *Saver) next(unsent *Save) *Save {
 func (s *Saver) send() {
 	const mostFailures = 10 // of a save that the job does not wait for; the next may have better luck
 	failures := 0
+	var needMet func()
+	needStores := func(needs bool) {
+		if needs && needMet == nil && s.NeedsStores != nil {
+			needMet = s.NeedsStores()
+		} else if !needs && needMet != nil {
+			needMet()
+			needMet = nil
+		}
+	}
+	defer needStores(false)
 	for current := s.next(nil); current != nil; current = s.next(current) {
 		if current.CopyOf == nil {
 			if err := current.Sound(s.ctx); err != nil {
@@ -163,6 +176,7 @@ func (s *Saver) send() {
 		began := time.Now()
 		hopeless, err := s.try(current)
 		awaited := current.CopyOf == nil && !current.forked && s.judge(current, err, hopeless, began)
+		needStores(awaited)
 		failures++
 		switch {
 		case err == nil && current.forked:
