@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // MostImageLeases is the longest interval between a program's images, unless its user sets one: 30 minutes by default.
@@ -43,3 +44,6 @@ func (u *Usage) OwnSaves() uint32 {
 	}
 	return u.GetSaves()
 }
+
+// DefaultSaveEvery is what a save_every_s of 0 stands for, in a program that saves its own state.
+const DefaultSaveEvery = 5 * time.Minute

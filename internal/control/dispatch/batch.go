@@ -146,6 +146,7 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	r.withdrawOffer(a)
 	report := op.GetReport()
 	if !queue.Finished(report.GetOutcome()) {
+		a.hearSave(a.usage, report.GetUsage())
 		races{r}.stopDependant(a)
 	}
 	if r.logTrim(a, report.GetUsage()) {

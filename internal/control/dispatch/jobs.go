@@ -54,6 +54,7 @@ type attempt struct {
 	ledBy       *api.Usage                      // of an attempt that is over, until the two have been compared
 	whenRaced   *api.Usage                      // nil under a new leader
 	keptUntil   float64                         // its wall time when it was last heard to have its saves kept
+	savedAt     float64                         // and when its newest save was first heard of
 	resultBytes int64                           // that it is storing
 	stalled     bool                            // it mostly waited for input in the stretch that ended with
 	judged      struct{ wall, stalled float64 } // these seconds

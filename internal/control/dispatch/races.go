@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"cmp"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
@@ -105,12 +107,27 @@ func (r races) wouldSave(racer *attempt) bool {
 	return racer.task.Checkpoints || racer.racesFrom+1 < min(racer.end, r.steps(racer))
 }
 
-// leads reports whether a racer has finished more steps than its rival, or within one has had far more of a processor
-// since the save that it began from. Their run times say nothing, and cores differ by less than clearLead.
+// hearSave takes two words in a row of what a has used.
+func (a *attempt) hearSave(was, now *api.Usage) {
+	if was == nil || now.GetSavedS() > was.GetSavedS() {
+		a.savedAt = now.GetWallS()
+	}
+}
+
+// stoppedSaving reports whether a's pilot has been heard for a whole interval with no new save, as when it reaches no server.
+func (a *attempt) stoppedSaving() bool {
+	return a.task.Checkpoints && a.usage.GetWallS()-a.savedAt > cmp.Or(a.task.SaveEveryS, api.DefaultSaveEvery.Seconds())
+}
+
+// leads reports whether a racer has finished more steps than its rival, or within one began from the last save that its rival will make,
+// or has had far more of a processor since the save that it began from. Their run times say nothing, and cores differ by less than clearLead.
 func (a *attempt) leads(rival *attempt) bool {
 	const clearLead = 2
 	const idle = 0.1 // of a core. A program that uses less does its work elsewhere.
 	own, now, then := a.usage, rival.usage, rival.whenRaced
+	if own != nil && own.GetNextStep() == now.GetNextStep() && own.GetResumedS() >= now.GetSavedS() && rival.stoppedSaving() {
+		return true
+	}
 	if own.GetNextStep() != now.GetNextStep() || now.GetWallS() <= then.GetWallS() {
 		return now != nil && own.GetNextStep() > now.GetNextStep()
 	}

@@ -53,6 +53,7 @@ func (s *Service) Unsaved(tasks []uint64) (attempts, job uint32) {
 // A job whose save is too large for any server has become one that cannot save. If such a job is kept to steady machines,
 // it leaves at once, while that costs only what it has done since its last save. If it comes back, it stays.
 func (r *reconciler) hearUnsaved(a *attempt, was *api.Usage) {
+	a.hearSave(was, a.usage)
 	why := cmp.Or(a.usage.GetUnsaved(), a.usage.GetDeclined())
 	if why == "" {
 		a.keptUntil = a.usage.GetWallS()

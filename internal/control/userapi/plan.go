@@ -18,9 +18,6 @@ import (
 	"example.org/tess/internal/syntax/units"
 )
 
-// defaultSaveEvery is what a pilot takes a program's save_every_s of 0 for.
-const defaultSaveEvery = 5 * time.Minute
-
 // longUnsaved is how long work must go unsaved to be kept off reclaimable machines.
 const longUnsaved = time.Hour
 
@@ -70,7 +67,7 @@ func (r *risk) sentence() string {
 	program := r.spec.GetProgram()
 	switch {
 	case program.GetCheckpoint() != "":
-		every := cmp.Or(api.Duration(program.GetSaveEveryS()), defaultSaveEvery)
+		every := cmp.Or(api.Duration(program.GetSaveEveryS()), api.DefaultSaveEvery)
 		return fmt.Sprintf("a reclaim costs a job at most the %s since its last save", units.Duration(every).Human())
 	case program.GetAutoSave():
 		every := cmp.Or(api.Duration(program.GetSaveEveryS()), api.MostImageLeases*time.Minute)
@@ -91,7 +88,7 @@ func (r *risk) sentence() string {
 
 // warnings leaves out jobs that are known to be shorter than a save's interval: saving would gain them nothing.
 func (r *risk) warnings() (warnings []string) {
-	if r.unbounded || r.longest > defaultSaveEvery.Seconds() {
+	if r.unbounded || r.longest > api.DefaultSaveEvery.Seconds() {
 		warnings = append(warnings, r.sentence())
 	}
 	const keptOff = "which a reclaim would cost, so it keeps off reclaimable machines unless --site names them or no other fits"

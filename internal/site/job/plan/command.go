@@ -160,7 +160,7 @@ func (p Plan) SaveEvery() time.Duration {
 	if every := api.Duration(p.b.GetProgram().GetSaveEveryS()); every > 0 {
 		return every
 	}
-	return 5 * time.Minute
+	return api.DefaultSaveEvery
 }
 
 // SliceOf says which of how many slices of its input a step is.
