@@ -12,9 +12,10 @@ cmd=$1 tools=$(realpath -m "$2")
 shift 2
 
 # Both systems get a network with only loopback, since XRootD listens on every address. Nothing outlives the run.
+# All machines share its one address, whose ports HTCondor would use up if each closed connection kept one for a minute.
 alone() {
   exec unshare --net --pid --fork --kill-child --mount-proc \
-    bash -c 'ip link set lo up && "$@"; exit' - "${TESSBENCH:-tessbench}" "$@"
+    bash -c 'ip link set lo up && echo 0 >/proc/sys/net/ipv4/tcp_max_tw_buckets && "$@"; exit' - "${TESSBENCH:-tessbench}" "$@"
 }
 
 case $cmd in
