@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newGenerateCommand())
 
-	root.AddCommand(newReplayCommand(), newCheckCommand(), newPlotCommand(), newSpreadCommand(), newShareCommand(), newPeerCommand())
+	root.AddCommand(newReplayCommand(), newCheckCommand(), newPlotCommand(), newSpreadCommand(), newShareCommand(), newPeerCommand(), newLevelCommand())
 
 	root.AddCommand(newControlCommand())
 

@@ -53,3 +53,20 @@ func newPeerCommand() *cobra.Command {
 	}
 	return cmd
 }
+
+func newLevelCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "level DIR",
+		Short: "Take out of a scenario what HTCondor and XCache cannot be given",
+		Long: "Rewrite a scenario so that `peer` and `replay` can play the same night. No server fails, only regions' links and origins have a rate, " +
+			"divisible jobs become whole ones that save, and no job has software, a saved memory or a delivery.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			s, err := bound.Load(args[0])
+			if err != nil || !peer.Level(s) {
+				return err
+			}
+			return s.Save(args[0])
+		},
+	}
+}

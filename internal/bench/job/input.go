@@ -156,7 +156,7 @@ func (p *program) readURL(into io.Writer, url string, spans []Span) error {
 func skipTo(r *bufio.Reader, want string) error {
 	for named := false; ; {
 		line, err := r.ReadString('\n')
-		got, is := strings.CutPrefix(line, "Content-Range: bytes ")
+		got, is := strings.CutPrefix(strings.ToLower(line), "content-range: bytes ")
 		switch named = named || is; {
 		case err != nil:
 			return err

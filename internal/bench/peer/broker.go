@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"math"
+	"math/big"
 	"slices"
 
 	"example.org/tess/internal/bench/scenario"
@@ -26,8 +27,9 @@ func Policies() []string { return []string{Managed, Placed, Local, Blind} }
 // A region is what the broker knows of one.
 type region struct {
 	*scenario.Region
-	pilots   []scenario.Pilot // that are up
-	held     scenario.BlockSet
+	pilots   []scenario.Pilot            // that are up
+	held     map[*scenario.File]*big.Int // blocks
+	fetching map[*scenario.File]bool
 	emptiedS float64   // when a pilot was last emptied
 	orders   []*queued // the jobs whose inputs it is to fetch, in turn
 
@@ -46,22 +48,8 @@ func (r *region) fits(j *queued) bool {
 	return slices.ContainsFunc(r.pilots, func(p scenario.Pilot) bool { return p.Fits(j.Job) })
 }
 
-// A read is the part of one input that a job reads.
-type read struct {
-	file *scenario.File
-	scenario.Range
-}
-
 // lacks is how many bytes of the read's blocks the region has yet to fetch.
-func (r *region) lacks(want read) (bytes float64) {
-	held := r.held[want.file]
-	for i := want.Offset / scenario.ChunkBytes; i*scenario.ChunkBytes < want.Offset+want.Length; i++ {
-		if held == nil || !held[i] {
-			bytes += float64(min(scenario.ChunkBytes, want.file.Size-i*scenario.ChunkBytes))
-		}
-	}
-	return bytes
-}
+func (r *region) lacks(want read) float64 { return want.without(r.held[want.file]).bytes() }
 
 // lacksOf is the same for all of a job's reads. It is asked for every job and region in each cycle, and so remembered.
 func (r *region) lacksOf(j *queued) float64 {
@@ -77,19 +65,22 @@ func (r *region) lacksOf(j *queued) float64 {
 
 // hold notes that the region has fetched something.
 func (r *region) hold(got read) {
-	r.held.Add(got.file, got.Offset, got.Length)
+	r.held[got.file] = new(big.Int).Or(cmp.Or(r.held[got.file], got.blocks), got.blocks)
 	for _, j := range r.readers[got.file] {
 		delete(r.lacking, j)
 	}
 	delete(r.readers, got.file)
 }
 
-// next returns what the region should fetch now, and forgets the orders that are done.
-func (r *region) next() (read, bool) {
-	for ; len(r.orders) > 0; r.orders = r.orders[1:] {
-		for _, want := range r.orders[0].reads {
-			if r.lacks(want) > 0 {
-				return want, true
+// next returns what the region should begin to fetch from an origin, and forgets the orders that are done.
+func (r *region) next(origin string) (read, bool) {
+	for len(r.orders) > 0 && r.lacksOf(r.orders[0]) == 0 {
+		r.orders = r.orders[1:]
+	}
+	for _, j := range r.orders {
+		for _, want := range j.reads {
+			if want.file.Origin == origin && !r.fetching[want.file] && r.lacks(want) > 0 {
+				return want.without(r.held[want.file]), true
 			}
 		}
 	}
@@ -107,6 +98,7 @@ type route struct {
 type broker struct {
 	policy   string
 	regions  []*region
+	origins  []string
 	meanS    float64 // of a job
 	datasets map[scenario.Label][]*scenario.File
 }
@@ -114,7 +106,13 @@ type broker struct {
 func newBroker(s *scenario.Scenario, policy string) *broker {
 	b := &broker{policy: policy, meanS: s.MeanComputeS(), datasets: map[scenario.Label][]*scenario.File{}}
 	for i := range s.Regions {
-		b.regions = append(b.regions, &region{Region: &s.Regions[i], held: scenario.BlockSet{}, lacking: map[*queued]float64{}, readers: map[*scenario.File][]*queued{}})
+		b.regions = append(b.regions, &region{
+			Region: &s.Regions[i], held: map[*scenario.File]*big.Int{}, fetching: map[*scenario.File]bool{},
+			lacking: map[*queued]float64{}, readers: map[*scenario.File][]*queued{},
+		})
+	}
+	for _, o := range s.Origins {
+		b.origins = append(b.origins, o.Name)
 	}
 	for i, f := range s.Files {
 		b.datasets[f.Dataset] = append(b.datasets[f.Dataset], &s.Files[i])
@@ -161,20 +159,22 @@ func (b *broker) route(j *queued) route {
 	return b.through(j, b.where(func(r *region) bool { return slices.Contains(r.orders, j) }), false)
 }
 
-// through puts wide jobs first, since they need an emptier machine. Then come those with few regions, and long ones.
+// through puts small tasks first, in place of fair share. Then come wide jobs and those for GPUs, which fewer machines fit, those with few regions, and long ones.
 // A job whose data is still on its way comes last.
 func (b *broker) through(j *queued, homes []*region, ready bool) (to route) {
 	for i, r := range homes {
 		to.regions += ","[:min(i, 1)] + r.Name
 	}
-	length := int(10 * j.EstimateS / b.meanS)
+	length, width := int(10*j.EstimateS/b.meanS), j.Cores+j.GPUs
 	switch {
 	case !ready:
 		to.priority = length - 10_000
+	case j.small:
+		to.priority = 1_000_000
 	case b.policy == Managed: // copies even out the queues, so length counts for more
-		to.priority = 10_000*j.Cores + 60/len(homes) + length
+		to.priority = 10_000*width + 60/len(homes) + length
 	default:
-		to.priority = 10_000*j.Cores - 100*len(homes) + length
+		to.priority = 10_000*width - 100*len(homes) + length
 	}
 	return to
 }
@@ -206,13 +206,19 @@ func (b *broker) queues(jobs []*queued, nowS float64) map[*region]float64 {
 	return seconds
 }
 
-// replicate gives an order to each region whose link is free: the job whose missing files save most waiting for their size.
+// replicate gives an order to each region that has nothing more to fetch from some origin. Origins count apart, since each has an egress of its own.
 func (b *broker) replicate(jobs []*queued, nowS float64) {
 	waiting := slices.DeleteFunc(slices.Clone(jobs), func(j *queued) bool { return j.running() != nil })
-	free := b.where(func(r *region) bool {
-		r.orders = slices.DeleteFunc(r.orders, func(j *queued) bool { return !slices.Contains(waiting, j) || !r.fits(j) })
-		_, busy := r.next()
+	rests := func(r *region, origin string) bool {
+		_, busy := r.next(origin)
 		return !busy
+	}
+	free := b.where(func(r *region) bool {
+		r.orders = slices.DeleteFunc(r.orders, func(j *queued) bool { // one that has started here keeps the link, or cold jobs would pile onto it
+			a := j.running()
+			return j.record.Ended() || !r.fits(j) || a != nil && a.Region != r.Name
+		})
+		return slices.ContainsFunc(b.origins, func(o string) bool { return rests(r, o) })
 	})
 	if len(free) == 0 {
 		return
@@ -220,32 +226,56 @@ func (b *broker) replicate(jobs []*queued, nowS float64) {
 	queueS := b.queues(jobs, nowS)
 	slices.SortStableFunc(free, func(x, y *region) int { return cmp.Compare(queueS[x], queueS[y]) })
 	for _, r := range free {
-		worth, wanted := map[*scenario.File]float64{}, []*queued{} // of a byte
-		for _, j := range waiting {
-			if gain := b.gain(j, r, queueS); gain > 0 {
-				wanted = append(wanted, j)
-				for _, want := range j.reads {
-					worth[want.file] += gain * j.EstimateS * float64(j.Cores) / r.lacksOf(j)
-				}
+		for _, origin := range b.origins {
+			if !rests(r, origin) {
+				continue
 			}
-		}
-		score := func(j *queued) (sum float64) {
-			for _, want := range j.reads {
-				sum += worth[want.file] * r.lacks(want)
+			if j := b.choose(waiting, r, origin, queueS); j != nil {
+				r.orders = append(r.orders, j)
 			}
-			return sum / r.lacksOf(j)
-		}
-		if len(wanted) > 0 {
-			r.orders = append(r.orders, slices.MaxFunc(wanted, func(x, y *queued) int { return cmp.Compare(score(x), score(y)) }))
 		}
 	}
 }
 
-// gain is how much sooner the job could start if the region fetched its data.
-func (b *broker) gain(j *queued, to *region, queueS map[*region]float64) float64 {
+// choose returns the job whose files a region should ask an origin for, or nil. That is a small task's that can run
+// nowhere yet, or else the one whose missing files save most waiting for their size.
+func (b *broker) choose(waiting []*queued, r *region, origin string, queueS map[*region]float64) (best *queued) {
+	worth, wanted := map[*scenario.File]float64{}, []*queued{} // of a byte
+	for _, j := range waiting {
+		if !slices.ContainsFunc(j.reads, func(want read) bool { return want.file.Origin == origin }) || slices.Contains(r.orders, j) {
+			continue
+		}
+		if gain, homeless := b.gain(j, r, queueS); gain > 0 {
+			if homeless && j.small {
+				return j
+			}
+			wanted = append(wanted, j)
+			for _, want := range j.reads {
+				worth[want.file] += gain * j.EstimateS * float64(j.Cores) / r.lacksOf(j)
+			}
+		}
+	}
+	most := 0.0
+	for _, j := range wanted {
+		var score, share float64 // the latter is the origin's
+		for _, want := range j.reads {
+			part := r.lacks(want) / r.lacksOf(j)
+			if score += worth[want.file] * part; want.file.Origin == origin {
+				share += part
+			}
+		}
+		if score > most && share*float64(len(b.origins)) > 0.99 {
+			best, most = j, score
+		}
+	}
+	return best
+}
+
+// gain is how much sooner the job could start if the region fetched its data. A job is homeless if no region has it all, or is fetching it.
+func (b *broker) gain(j *queued, to *region, queueS map[*region]float64) (seconds float64, homeless bool) {
 	lack := to.lacksOf(j)
 	if lack == 0 || !to.fits(j) {
-		return 0
+		return 0, false
 	}
 	start := func(r *region, lack float64) float64 { return max(queueS[r], lack/r.LinkBytesPerS) }
 	now, longest, least := math.Inf(1), 0.0, lack
@@ -259,11 +289,11 @@ func (b *broker) gain(j *queued, to *region, queueS map[*region]float64) float64
 	}
 	switch {
 	case !math.IsInf(now, 1):
-		return now - start(to, lack) - b.meanS/4
+		return now - start(to, lack) - b.meanS/4, false
 	case lack > 1.1*least: // it has no home yet, and another region is nearer to being one
-		return 0
+		return 0, true
 	}
-	return 8*b.meanS + longest - queueS[to] // a night's worth, so that new data goes before second copies
+	return 8*b.meanS + longest - queueS[to], true // a night's worth, so that new data goes before second copies
 }
 
 // reroute calls edit for each waiting job whose route has changed.

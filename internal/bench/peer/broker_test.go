@@ -21,6 +21,7 @@ type world struct {
 
 func newWorld(policy string, warm map[string][]int) *world {
 	s := &scenario.Scenario{Jobs: []scenario.Job{{ComputeS: 10}}}
+	s.Origins = []scenario.Origin{{Name: "o"}, {Name: "p"}}
 	for _, name := range []string{"a", "b", "c"} {
 		s.Regions = append(s.Regions, scenario.Region{Name: name, LinkBytesPerS: fileBytes})
 	}
@@ -31,25 +32,25 @@ func newWorld(policy string, warm map[string][]int) *world {
 	for _, r := range w.regions {
 		r.pilots = []scenario.Pilot{{Name: r.Name, Slots: 2}}
 		for _, i := range warm[r.Name] {
-			r.hold(read{&s.Files[i], scenario.Range{Length: fileBytes}})
+			r.hold(newRead(s.Archive(), &s.Files[i], scenario.Range{Length: fileBytes}))
 		}
 	}
 	return w
 }
 
 func (w *world) add(cores int, files ...int) *queued {
-	j := &scenario.Job{Fraction: 1, EstimateS: 10, Cores: cores, Checkpoints: true}
+	j := scenario.Job{Fraction: 1, Cores: cores, Checkpoints: true}
 	for _, i := range files {
 		j.Inputs = append(j.Inputs, fmt.Sprint(i))
 	}
-	w.jobs = append(w.jobs, newQueued(j, w.s.Archive()))
+	w.jobs = append(w.jobs, newQueued(j, w.s.Archive(), w.meanS))
 	return w.jobs[len(w.jobs)-1]
 }
 
 // fetchAll carries out the orders, and says who fetched what.
 func (w *world) fetchAll() (fetched []string) {
 	for _, r := range w.regions {
-		for want, ok := r.next(); ok; want, ok = r.next() {
+		for want, ok := r.next("o"); ok; want, ok = r.next("o") {
 			r.hold(want)
 			fetched = append(fetched, r.Name+want.file.Name)
 		}
@@ -129,5 +130,50 @@ func TestAPilotIsEmptiedForAWideJobThatHasWaited(t *testing.T) {
 	w.add(2, 0)
 	if early, due, again := w.crowded(w.jobs, 1), w.crowded(w.jobs, 5), w.crowded(w.jobs, 6); early != nil || !slices.Equal(due, []string{"b"}) || again != nil {
 		t.Errorf("emptied %v at first, %v when due, and then %v", early, due, again)
+	}
+}
+
+func TestAColdJobThatHasStartedKeepsItsLink(t *testing.T) {
+	w := newWorld(Managed, nil)
+	w.regions = w.regions[:1]
+	w.add(1, 0)
+	w.add(1, 1)
+	w.replicate(w.jobs, 0)
+	first := w.regions[0].orders[0]
+	first.record.Attempts = []history.Attempt{{Region: "a"}}
+	if w.replicate(w.jobs, 1); !slices.Equal(w.regions[0].orders, []*queued{first}) {
+		t.Error("the link was given to another job")
+	}
+}
+
+func TestARegionFetchesFromEachOrigin(t *testing.T) {
+	w := newWorld(Managed, nil)
+	w.regions, w.s.Files[2].Origin = w.regions[:1], "p"
+	for i := range 3 {
+		w.add(1, i)
+	}
+	w.replicate(w.jobs, 0)
+	if want := []*queued{w.jobs[0], w.jobs[2]}; !slices.Equal(w.regions[0].orders, want) {
+		t.Errorf("%d orders, and not one for each origin", len(w.regions[0].orders))
+	}
+}
+
+func TestASmallTaskGetsDataAndSlotsFirst(t *testing.T) {
+	w := newWorld(Managed, map[string][]int{"a": {0}})
+	w.regions = w.regions[:1]
+	wide, _, small := w.add(2, 0), w.add(2, 1), w.add(1, 2, 3)
+	small.small = true
+	w.replicate(w.jobs, 0)
+	if got := w.fetchAll(); !slices.Equal(got, []string{"a2", "a3"}) || w.route(small).priority <= w.route(wide).priority {
+		t.Errorf("fetched %v, and gave it the route %v", got, w.route(small))
+	}
+}
+
+func TestOnlyMissingBlocksAreAskedFor(t *testing.T) {
+	s := &scenario.Scenario{Files: []scenario.File{{Size: 5*blockBytes + 7}}}
+	want := newRead(s.Archive(), &s.Files[0], scenario.Range{Offset: 1, Length: 3 * blockBytes}, scenario.Range{Offset: 5 * blockBytes, Length: 1})
+	held := newRead(s.Archive(), &s.Files[0], scenario.Range{Offset: blockBytes, Length: 1})
+	if got := fmt.Sprint(want.without(held.blocks).runs()); got != "[{0 16384} {32768 32768} {81920 7}]" {
+		t.Error(got)
 	}
 }

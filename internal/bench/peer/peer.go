@@ -51,6 +51,8 @@ type night struct {
 	began    time.Time
 	zero     time.Time
 	log      *history.Writer
+	witness  *witness.Witness
+	archive  *scenario.Archive
 	network  *shaper.Network
 	proxy    *shaper.Proxy
 	fail     func(error)    // ends the run
@@ -59,6 +61,8 @@ type night struct {
 	caches map[string]map[string]string // the start of a file's URL, by region and origin
 	store  string                       // its address
 	pilots map[string]*pilot
+
+	submitting sync.Mutex // until the jobs have the numbers that their first events bear
 
 	mu        sync.Mutex
 	broker    *broker
@@ -83,20 +87,6 @@ func (n *night) background(f func() error) {
 	})
 }
 
-// supported refuses what the peer would be spared.
-func supported(s *scenario.Scenario) error {
-	if s.Extended() || s.ScoredFromS > 0 || slices.ContainsFunc(s.Jobs, func(j scenario.Job) bool { return j.Divisible() || j.Tag == scenario.TagParked }) {
-		return errors.New("the peer runs one night of whole jobs, none of them parked, with no keys of the second version")
-	}
-	for _, e := range s.Events {
-		pilots := e.Kind == scenario.KindPilot || e.Kind == scenario.KindSite
-		if !pilots && (e.Kind != scenario.KindRegion || e.Action != scenario.Join && e.Action != scenario.Throttle) {
-			return fmt.Errorf("the peer's servers never fail, so it cannot run the %s of %s at %g s", e.Action, e.Target, e.TimeS)
-		}
-	}
-	return nil
-}
-
 func confined() error {
 	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) != 1 || os.Geteuid() != 0 {
 		return errors.New("the peer needs root and a network with only loopback, since XRootD listens on every address; use peers/night.sh")
@@ -112,7 +102,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	if err := cmp.Or(supported(s), confined(), os.MkdirAll(filepath.Dir(o.History), 0o755)); err != nil {
 		return err
 	}
-	n := &night{Options: o, scenario: s, began: time.Now(), network: shaper.New(&s.Topology), broker: newBroker(s, o.Policy), addresses: map[string]string{}}
+	n := &night{Options: o, scenario: s, archive: s.Archive(), began: time.Now(), network: shaper.New(&s.Topology), broker: newBroker(s, o.Policy), addresses: map[string]string{}}
 	if n.work, err = os.MkdirTemp(o.Work, "peer-"); err != nil {
 		return err
 	}
@@ -126,18 +116,17 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.log.Close()) }()
-	jobs, err := witness.Listen(ctx, n.socket(), s, n.log)
-	if err != nil {
+	if n.witness, err = witness.Listen(ctx, n.socket(), s, n.log); err != nil {
 		return err
 	}
 	ctx, n.fail = context.WithCancelCause(ctx)
 	n.fail(n.run(ctx)) // which ends every process
 	n.running.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, errOver) {
-		return errors.Join(err, jobs.Close(time.Second))
+		return errors.Join(err, n.witness.Close(time.Second))
 	}
 	n.collect()
-	return jobs.Close(10 * time.Second)
+	return n.witness.Close(10 * time.Second)
 }
 
 var errOver = errors.New("the night is over")
@@ -176,7 +165,9 @@ func (n *night) run(ctx context.Context) (err error) {
 	n.background(func() error { return n.play(ctx) })
 	n.background(func() error { return n.operate(ctx, due) })
 	for _, r := range n.broker.regions {
-		n.running.Go(func() { n.transfer(ctx, r) })
+		for _, origin := range slices.Repeat(n.broker.origins, transfers) {
+			n.running.Go(func() { n.transfer(ctx, r, origin) })
+		}
 	}
 	limited, cancel := context.WithDeadline(ctx, n.zero.Add(scenario.Seconds(n.scenario.LimitS)))
 	defer cancel()

@@ -55,13 +55,16 @@ func TestEventsBecomeAttempts(t *testing.T) {
 }
 
 func TestItRefusesWhatThePeerWouldBeSpared(t *testing.T) {
-	for name, runs := range map[string]bool{"night": true, "stampede": true, "reclaim-wave": true, "faults": false, "ordeal": false, "deep-queue": false, "skims": false} {
+	for name, runs := range map[string]bool{"night": true, "stampede": true, "reclaim-wave": true, "faults": false, "ordeal": false, "deep-queue": false, "skims": false, "real-night": false} {
 		s, err := generate.Generate(name, 1, generate.Options{Scale: 0.05, Length: 1, Data: 1})
 		if err != nil {
 			t.Fatal(err)
 		}
 		if err := supported(s); (err == nil) != runs {
 			t.Errorf("%s: %v", name, err)
+		}
+		if Level(s); name != "deep-queue" && errors.Join(supported(s), s.Validate()) != nil {
+			t.Errorf("%s, levelled: %v", name, errors.Join(supported(s), s.Validate()))
 		}
 	}
 }
@@ -75,7 +78,7 @@ func TestEveryPauseAndCutEnds(t *testing.T) {
 	for _, m := range moves(s)[1:] {
 		got = append(got, fmt.Sprint(m.TimeS, m.Action, m.Nodes))
 	}
-	if !slices.Equal(got, []string{"1pause[p]", "2pause[q]", "3resume[q]", "4resume[p]"}) {
+	if !slices.Equal(got, []string{"1partition[p]", "2pause[q]", "3resume[q]", "4resume[p]"}) {
 		t.Error(got)
 	}
 }

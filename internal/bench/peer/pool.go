@@ -5,6 +5,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -83,17 +84,19 @@ func (n *night) startPool(ctx context.Context) error {
 	for _, p := range n.scenario.Pilots {
 		site := n.scenario.Sites[slices.IndexFunc(n.scenario.Sites, func(s scenario.Site) bool { return s.Name == p.Site })]
 		n.network.Attach(shaper.Host{Name: p.Name, Kind: scenario.KindPilot, Region: site.Region, Site: site.Name}, "")
-		store, err := n.proxy.Forward(ctx, p.Name, n.store)
-		if err != nil {
-			return err
+		store := n.store // as if it stood at the pilot's site, where regions have stores
+		if len(n.scenario.RegionalStores) == 0 {
+			if store, err = n.proxy.Forward(ctx, p.Name, n.store); err != nil {
+				return err
+			}
 		}
 		jobEnv := storeVariable + "=http://" + store + "/"
 		for origin, url := range n.caches[site.Region] {
 			jobEnv += " " + cacheVariable(origin) + "=" + url
 		}
 		n.pilots[p.Name] = &pilot{Pilot: p, region: n.broker.region(site.Region), settings: fmt.Sprintf(
-			"STARTD_NAME = %s\nNUM_CPUS = %d\nMEMORY = %d\nMemoryPerCore = %d\nRegion = %q\nReclaimable = %t\nSTARTER_JOB_ENVIRONMENT = %q\n",
-			p.Name, p.Slots, p.MemoryMB, p.MemoryMB/int64(p.Slots), site.Region, site.Reclaimable(), jobEnv)}
+			"STARTD_NAME = %s\nNUM_CPUS = %d\nMEMORY = %d\nMemoryPerCore = %d\nCards = %d\nRegion = %q\nReclaimable = %t\nSTARTER_JOB_ENVIRONMENT = %q\n",
+			p.Name, p.Slots, p.MemoryMB, p.MemoryMB/int64(p.Slots), p.GPUs, site.Region, site.Reclaimable(), jobEnv)}
 	}
 	for _, name := range n.scenario.Timeline()[0].Nodes {
 		n.count(n.pilots[name], true)
@@ -114,15 +117,15 @@ func (n *night) count(p *pilot, up bool) {
 	}
 }
 
-// resume is the move that ends a pause.
+// resume is the move that ends a pause or a cut.
 const resume = "resume"
 
-// moves is the timeline, with each pause followed by its end. HTCondor's own connections do not pass the proxy, so a cut is a pause.
+// moves is the timeline, with each pause and cut followed by its end.
 func moves(s *scenario.Scenario) (all []scenario.Move) {
 	for _, move := range s.Timeline() {
 		if move.Action == scenario.Pause || move.Action == scenario.Partition {
 			end := move
-			move.Action, end.Action, end.TimeS = scenario.Pause, resume, move.TimeS+move.DurationS
+			end.Action, end.TimeS = resume, move.TimeS+move.DurationS
 			all = append(all, end)
 		}
 		all = append(all, move)
@@ -163,9 +166,15 @@ func (n *night) act(ctx context.Context, p *pilot, move scenario.Move) error {
 		if family := proc.Family(p.pid); len(family) > 2 {
 			_ = syscall.Kill(family[2], syscall.SIGTERM)
 		}
-	case move.Action == scenario.Pause:
-		if p.pauses++; up && p.frozen == nil {
+	case move.Action == scenario.Pause || move.Action == scenario.Partition:
+		if p.pauses++; up {
 			p.frozen = proc.Freeze(p.pid)
+		}
+		if up && p.pauses == 1 && move.Action == scenario.Partition { // HTCondor's connections pass no proxy, so its daemons stop and jobs go on
+			proc.Thaw(slices.DeleteFunc(slices.Clone(p.frozen), func(pid int) bool {
+				program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+				return program != n.path("bin", "tessbench")
+			}))
 		}
 	case move.Action == resume:
 		if p.pauses--; p.pauses == 0 {
@@ -192,7 +201,9 @@ func (n *night) join(ctx context.Context, p *pilot) error {
 	if err != nil {
 		return err
 	}
-	p.pid = cmd.Process.Pid
+	if p.pid = cmd.Process.Pid; p.Speed > 0 {
+		n.witness.SetPace(p.pid, p.Speed)
+	}
 	n.count(p, true)
 	n.running.Go(func() {
 		<-life.Done() // until then its id must stay its own

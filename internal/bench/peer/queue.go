@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.org/tess/internal/bench/history"
@@ -13,23 +15,27 @@ import (
 // tries is as many as tess gives a job.
 const tries = scenario.MostCrashes + 1
 
+const smallTask = 5
+
 // A queued job is one of the scenario's, with HTCondor's account of it.
 type queued struct {
 	*scenario.Job
 	reads  []read
 	bytes  float64 // of the blocks that they touch
+	small  bool    // its task has fewer than smallTask jobs
 	route  route
 	record history.Job // its task is HTCondor's cluster, and its number the process
 	idleS  float64     // since when it has waited
 }
 
-func newQueued(j *scenario.Job, archive *scenario.Archive) *queued {
-	q := &queued{Job: j, record: history.Job{Name: j.Name}, idleS: j.SubmitS}
+// newQueued gives a job that has no estimate that of the mean job.
+func newQueued(j scenario.Job, archive *scenario.Archive, meanS float64) *queued {
+	j.EstimateS = cmp.Or(j.EstimateS, meanS)
+	q := &queued{Job: &j, record: history.Job{Name: j.Name}, idleS: j.SubmitS}
 	for _, name := range j.Inputs {
 		f := archive.File(name)
-		offset, length := archive.Extent(j, f)
-		q.reads = append(q.reads, read{f, scenario.Range{Offset: offset, Length: length}})
-		q.bytes += new(region).lacks(q.reads[len(q.reads)-1])
+		want := newRead(archive, f, slices.Concat(archive.Opening(&j, f), archive.Placed(f, archive.Reads(&j, f)))...)
+		q.reads, q.bytes = append(q.reads, want), q.bytes+want.bytes()
 	}
 	return q
 }
@@ -61,12 +67,12 @@ request_cpus = %d
 request_memory = %d
 +Regions = %q
 priority = %d
-requirements = stringListMember(TARGET.Region, MY.Regions) && (TARGET.DynamicSlot =!= true || `+
+requirements = stringListMember(TARGET.Region, MY.Regions) && TARGET.Cards >= %d && (TARGET.DynamicSlot =!= true || `+
 		`TARGET.Cpus == RequestCpus && TARGET.Memory <= max({RequestMemory, RequestCpus * TARGET.MemoryPerCore}))
 rank = %s
 %s
 queue
-`, Command, saveS, socket, j.Name, strings.Join(inputs, " "), j.Cores, max(j.MemoryMB, 1), j.route.regions, j.route.priority, rank, saves)
+`, Command, saveS, socket, j.Name, strings.Join(inputs, " "), j.Cores, max(j.MemoryMB, 1), j.route.regions, j.route.priority, j.GPUs, rank, saves)
 }
 
 const started = "ExecuteEvent"

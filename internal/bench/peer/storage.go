@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
@@ -54,9 +55,11 @@ func (n *night) xrootd(ctx context.Context, host shaper.Host, port int, config s
 
 // startStorage starts the origins, a store for results, and a cache in each region as large as all of tess's there.
 func (n *night) startStorage(ctx context.Context) (err error) {
-	s, archive, used := n.scenario, n.scenario.Archive(), n.scenario.FilesRead()
+	s, archive, used := n.scenario, n.archive, n.scenario.FilesRead()
 	if err := flow.Parallel(ctx, len(s.Files), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
 		f := &s.Files[i]
+		holders := s.Holders(f.Origin)
+		f.Origin = holders[i%len(holders)] // mirrors share the load, as for tess
 		if path := n.path(f.Origin, "files", f.Path()); used[f.Name] {
 			return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, archive.Stored(f), 0o644))
 		}
@@ -80,7 +83,7 @@ func (n *night) startStorage(ctx context.Context) (err error) {
 	return flow.Parallel(ctx, len(s.Regions), len(s.Regions), func(_ context.Context, i int) error {
 		r := s.Regions[i]
 		host, kib := shaper.Host{Name: cacheName(r.Name), Kind: scenario.KindCache, Region: r.Name}, r.CacheBytes()>>10
-		cache, err := n.xrootd(ctx, host, firstPort+1+len(origins)+i, fmt.Sprintf(xcache, scenario.ChunkBytes, kib*96/100, kib*98/100, kib))
+		cache, err := n.xrootd(ctx, host, firstPort+1+len(origins)+i, fmt.Sprintf(xcache, blockBytes, kib*96/100, kib*98/100, kib))
 		for name, address := range origins {
 			if err == nil {
 				address, err = n.proxy.Forward(ctx, host.Name, address)
@@ -99,14 +102,19 @@ func (n *night) fetch(ctx context.Context, r *region, want read) error {
 	if err != nil {
 		return err
 	}
-	req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", want.Offset, want.Offset+want.Length-1))
+	var ranges []string
+	var length int64
+	for _, run := range want.runs() {
+		ranges, length = append(ranges, fmt.Sprintf("%d-%d", run.Offset, run.Offset+run.Length-1)), length+run.Length
+	}
+	req.Header.Set("Range", "bytes="+strings.Join(ranges, ","))
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if got, err := io.Copy(io.Discard, resp.Body); err != nil || got != want.Length {
-		return errors.Join(fmt.Errorf("read %s in %s: %s, with %d of %d bytes", want.file.Name, r.Name, resp.Status, got, want.Length), err)
+	if got, err := io.Copy(io.Discard, resp.Body); err != nil || resp.StatusCode != http.StatusPartialContent || got < length {
+		return errors.Join(fmt.Errorf("read %s in %s: %s, with %d of %d bytes", want.file.Name, r.Name, resp.Status, got, length), err)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -116,11 +124,10 @@ func (n *night) fetch(ctx context.Context, r *region, want read) error {
 
 // warm fills the caches, and waits until each file is wholly on their disks.
 func (n *night) warm(ctx context.Context) error {
-	archive := n.scenario.Archive()
 	return flow.Parallel(ctx, len(n.scenario.Warm), 4*len(n.scenario.Regions), func(ctx context.Context, i int) error {
 		w := n.scenario.Warm[i]
-		f := archive.File(w.File)
-		if err := n.fetch(ctx, n.broker.region(w.Region), read{f, scenario.Range{Length: archive.StoredSize(f)}}); err != nil {
+		f := n.archive.File(w.File)
+		if err := n.fetch(ctx, n.broker.region(w.Region), newRead(n.archive, f, scenario.Range{Length: n.archive.StoredSize(f)})); err != nil {
 			return err
 		}
 		return await(ctx, f.Name+" to be kept in "+w.Region, func() bool {
@@ -130,17 +137,27 @@ func (n *night) warm(ctx context.Context) error {
 	})
 }
 
-// transfer carries out a region's orders. Under Managed it asks for more at once, so that the link does not rest.
-func (n *night) transfer(ctx context.Context, r *region) {
+// transfers is how many files a region fetches at once from each origin, so that round trips do not leave its link idle.
+const transfers = 2
+
+// transfer carries out a region's orders from one origin. Under Managed it asks for more at once, so that the link does not rest.
+func (n *night) transfer(ctx context.Context, r *region, origin string) {
 	for fetched := false; ctx.Err() == nil; {
 		n.mu.Lock()
-		want, ok := r.next()
+		want, ok := r.next(origin)
 		if !ok && fetched && n.Policy == Managed {
 			n.broker.replicate(n.jobs, n.now())
-			want, ok = r.next()
+			want, ok = r.next(origin)
+		}
+		if ok {
+			r.fetching[want.file] = true
 		}
 		n.mu.Unlock()
-		if fetched = ok && n.fetch(ctx, r, want) == nil; !fetched {
+		fetched = ok && n.fetch(ctx, r, want) == nil
+		n.mu.Lock()
+		delete(r.fetching, want.file)
+		n.mu.Unlock()
+		if !fetched {
 			_ = flow.Sleep(ctx, cycle/10)
 		}
 	}

@@ -20,10 +20,12 @@ import (
 
 // submissions groups the jobs that arrive together, in time order.
 func (n *night) submissions() (due [][]*queued) {
-	archive, byTime := n.scenario.Archive(), map[float64][]*queued{}
-	for i := range n.scenario.Jobs {
-		j := &n.scenario.Jobs[i]
-		byTime[j.SubmitS] = append(byTime[j.SubmitS], newQueued(j, archive))
+	byTime := map[float64][]*queued{}
+	for _, t := range n.scenario.Tasks() {
+		for _, i := range t.Jobs {
+			j := newQueued(n.scenario.Jobs[i], n.archive, n.broker.meanS)
+			j.small, byTime[j.SubmitS] = len(t.Jobs) < smallTask, append(byTime[j.SubmitS], j)
+		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(byTime)) {
 		due = append(due, byTime[at])
@@ -33,22 +35,26 @@ func (n *night) submissions() (due [][]*queued) {
 
 // submit queues jobs as one cluster. All belong to one user, so fair share costs no claim.
 func (n *night) submit(ctx context.Context, jobs []*queued) error {
-	n.mu.Lock() // until the jobs have their numbers, which their first events will bear
-	defer n.mu.Unlock()
-	n.jobs = append(n.jobs, jobs...)
+	n.submitting.Lock()
+	defer n.submitting.Unlock()
 	var text strings.Builder
 	fmt.Fprintf(&text, "executable = %s\ntransfer_executable = false\nshould_transfer_files = yes\nenvironment = %q\nrequest_disk = 1024\nmax_retries = %d\nperiodic_release = true\n",
 		n.path("bin", "tessbench"), strings.Join(n.jobEnvironment(), " "), tries-1)
+	n.mu.Lock()
 	for _, j := range jobs {
 		j.route = n.broker.route(j)
 		text.WriteString(j.description(n.socket(), n.SaveEvery*n.scenario.CheckpointIntervalS))
 	}
+	n.mu.Unlock()
 	out, err := n.tool(ctx, text.String(), "condor_submit", "-terse")
 	if err != nil {
 		return err
 	}
 	first, _, _ := strings.Cut(out, ".")
 	cluster, err := strconv.ParseUint(first, 10, 64)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.jobs = append(n.jobs, jobs...)
 	for i, j := range jobs {
 		j.record.Task, j.record.Number = cluster, uint32(i)
 	}
@@ -142,12 +148,18 @@ func (n *night) follow(ctx context.Context, over <-chan struct{}) error {
 	for name, p := range n.pilots {
 		regions[name] = p.region.Name
 	}
+	var known uint64 // the newest cluster
 	for events, left := json.NewDecoder(tail{file, over}), len(n.scenario.Jobs); left > 0; {
 		var e event
 		if err := events.Decode(&e); errors.Is(err, errOver) {
 			break
 		} else if err != nil {
 			return fmt.Errorf("read HTCondor's log: %w", err)
+		}
+		if e.Cluster > known {
+			n.submitting.Lock()
+			known = e.Cluster
+			n.submitting.Unlock()
 		}
 		n.mu.Lock()
 		if i := slices.IndexFunc(n.jobs, func(j *queued) bool { return j.record.Task == e.Cluster && j.record.Number == e.Proc }); i >= 0 {
