@@ -278,10 +278,11 @@ func (b *broker) gain(j *queued, to *region, queueS map[*region]float64) (second
 		return 0, false
 	}
 	start := func(r *region, lack float64) float64 { return max(queueS[r], lack/r.LinkBytesPerS) }
-	now, longest, least := math.Inf(1), 0.0, lack
+	now, longest, least, fetchS := math.Inf(1), 0.0, lack, lack/to.LinkBytesPerS
+	quickest := fetchS
 	for _, r := range b.regions {
 		if there := r.lacksOf(j); r.fits(j) {
-			longest, least = max(longest, queueS[r]), min(least, there)
+			longest, least, quickest = max(longest, queueS[r]), min(least, there), min(quickest, there/r.LinkBytesPerS)
 			if there == 0 || slices.Contains(r.orders, j) {
 				now = min(now, start(r, there))
 			}
@@ -290,7 +291,9 @@ func (b *broker) gain(j *queued, to *region, queueS map[*region]float64) (second
 	switch {
 	case !math.IsInf(now, 1):
 		return now - start(to, lack) - b.meanS/4, false
-	case lack > 1.1*least: // it has no home yet, and another region is nearer to being one
+	case lack > 1.1*least && fetchS > 1.1*quickest: // it has no home yet, and another region is nearer to being one
+		return 0, true
+	case fetchS > 2*max(b.meanS, quickest): // a thin link would hold it for long
 		return 0, true
 	}
 	return 8*b.meanS + longest - queueS[to], true // a night's worth, so that new data goes before second copies

@@ -177,3 +177,14 @@ func TestOnlyMissingBlocksAreAskedFor(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAThinLinkIsNotGivenALongFetch(t *testing.T) {
+	w := newWorld(Managed, map[string][]int{"a": {0}})
+	w.regions = w.regions[:2]
+	w.region("a").LinkBytesPerS /= 30
+	w.add(1, 0, 1)
+	w.replicate(w.jobs, 0)
+	if got := w.fetchAll(); !slices.Equal(got, []string{"b0", "b1"}) {
+		t.Errorf("fetched %v", got)
+	}
+}
