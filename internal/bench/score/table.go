@@ -18,6 +18,10 @@ type column struct {
 func columns() []column {
 	return []column{
 		{"finish/bound", 3, func(r Run) float64 { return r.OverBound }},
+		{"last 20", 3, func(r Run) float64 { return r.Tail.Last20 }},
+		{"100th last", 3, func(r Run) float64 { return r.Tail.Last100 }},
+		{"after 1.2", 0, func(r Run) float64 { return float64(r.Tail.Late) }},
+		{"after 1.3", 0, func(r Run) float64 { return float64(r.Tail.VeryLate) }},
 		{"90% done", 2, func(r Run) float64 { return r.OverBound * r.Finish90S / r.FinishS }},
 		{"small/fair", 2, func(r Run) float64 { return r.Turnaround.Small.OverIdeal.P50 }},
 		{"medium/fair", 2, func(r Run) float64 { return r.Turnaround.Medium.OverIdeal.P50 }},

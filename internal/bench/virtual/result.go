@@ -3,6 +3,7 @@ package virtual
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"example.org/tess/internal/bench/scenario"
@@ -15,6 +16,7 @@ type Result struct {
 	FinishS      float64 `json:"finish_s"` // the limit, if it did not finish
 	OverBound    float64 `json:"finish_over_bound"`
 	Finish90S    float64 `json:"finish_90_s"`
+	Tail         Tail    `json:"tail"`
 	Committed    int     `json:"committed"`
 	StalledShare float64 `json:"stalled_over_bound_slot_time"`
 	InboundShare float64 `json:"inbound_over_read"`
@@ -52,6 +54,30 @@ type Result struct {
 	Night *Night `json:"night,omitempty"`
 	// Table is there if Options.Table asks for it.
 	Table *spent.Table `json:"table,omitempty"`
+}
+
+// Tail describes the last jobs. One job sets the finish, so a planner's gain shows in these on far fewer nights.
+type Tail struct {
+	// Last20 is the mean end of the last 20 jobs, and Last100 the end of the hundredth from last, both over the bound.
+	Last20  float64 `json:"last_20_over_bound"`
+	Last100 float64 `json:"hundredth_last_over_bound"`
+	// Late counts the jobs that ended after 1.2 times the bound, and VeryLate those after 1.3.
+	Late     int `json:"after_1.2"`
+	VeryLate int `json:"after_1.3"`
+}
+
+// tailOf takes jobs' ends over the bound, in order.
+func tailOf(ends []float64) (t Tail) {
+	if len(ends) == 0 {
+		return t
+	}
+	last := ends[max(len(ends)-20, 0):]
+	for _, end := range last {
+		t.Last20 += end / float64(len(last))
+	}
+	after := func(end float64) int { return len(ends) - sort.SearchFloat64s(ends, end) }
+	t.Last100, t.Late, t.VeryLate = ends[max(len(ends)-100, 0)], after(1.2), after(1.3)
+	return t
 }
 
 // Night says where the scored night's time and bytes went. Hours are those that the scenario stands for.
@@ -110,6 +136,7 @@ type tally struct {
 	work, pinnedEvicted   float64
 	last, most            float64 // when the last commit came, and that of nine tenths of the work
 	smallExtra            []float64
+	ends                  []float64 // of the scored night's jobs, over the bound
 	leftOut               map[string]int
 	userWork              map[string]float64
 	linkBusy              map[string]float64
@@ -181,7 +208,7 @@ func (w *world) commit(j *job, r *region) {
 	if w.last = w.now - w.ScoredFromS; j.SubmitS < w.ScoredFromS {
 		return
 	}
-	r.work += j.Work()
+	r.work, w.ends = r.work+j.Work(), append(w.ends, w.last/w.Bounds.FinishS)
 	if w.work += j.Work(); w.most == 0 && w.work >= 0.9*(w.Bounds.WorkSlotS-w.earlierWork) {
 		w.most = w.last
 	}
@@ -216,6 +243,7 @@ func (w *world) result() *Result {
 		r.Table = w.sheet.Table(w.ScoredFromS+r.FinishS, r.Finished)
 	}
 	r.OverBound = r.FinishS / w.Bounds.FinishS
+	r.Tail = tailOf(append(w.ends, slices.Repeat([]float64{r.OverBound}, max(w.Bounds.MustCommit-w.committed, 0))...))
 	r.SlotS.Computing, r.SlotS.Stalled, r.SlotS.Redone = w.seconds[computing]-w.redone, w.seconds[stalled]+w.seconds[reading], w.redone
 	r.SlotS.Idle = w.presentS - w.seconds[computing] - r.SlotS.Stalled
 	r.StalledShare = r.SlotS.Stalled / max(r.SlotS.Stalled+w.seconds[computing], 1)
