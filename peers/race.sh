@@ -1,28 +1,26 @@
 #!/usr/bin/env bash
-# Several nights side by side, each on an equal share of the cores, and a line of figures for each.
-#   race.sh TOOLS OUT SYSTEM:DIR... [-- OPTION...]    SYSTEM is peer or tess, and DIR a scenario
+# Several nights side by side, each on cores of its own, and a line of figures for each.
+#   race.sh TOOLS OUT SYSTEM:DIR:CORES... [-- OPTION...]    such as tess:night-1:0-9 peer:night-1:10-15
 # It needs what night.sh does, and jq. The servers' disks go in /dev/shm, and the reports in OUT/SYSTEM-NAME.
 set -euo pipefail
 [ $# -ge 3 ] || { sed -n '2,4s/^# \?//p' "$0" >&2; exit 2; }
-tools=$1 out=$2 runs=() pids=() status=0
+tools=$1 out=$2 runs=() pids=() outs=() status=0
 shift 2
 while [ $# -gt 0 ] && [ "$1" != -- ]; do runs+=("$1") && shift; done
 shift || true
-share=$(($(nproc) / ${#runs[@]}))
-name() { echo "${1%%:*}-$(basename "${1#*:}")"; }
 
 mkdir -p "$out"
-for i in "${!runs[@]}"; do
-  run=${runs[i]} && to=$out/$(name "$run")
+for run in "${runs[@]}"; do
+  IFS=: read -r system dir cores <<<"$run"
+  to=$out/$system-$(basename "$dir") && outs+=("$to")
   rm -f "$to/report.json"
-  taskset -c $((i * share))-$(((i + 1) * share - 1)) "$(dirname "$0")/night.sh" "${run%%:*}" "$tools" "${run#*:}" \
-    --out "$to" --work /dev/shm "$@" >"$to.log" 2>&1 &
+  taskset -c "$cores" "$(dirname "$0")/night.sh" "$system" "$tools" "$dir" --out "$to" --work /dev/shm "$@" >"$to.log" 2>&1 &
   pids+=($!)
 done
 
 for i in "${!runs[@]}"; do
   wait "${pids[i]}" || status=1
-  to=$out/$(name "${runs[i]}")
+  to=${outs[i]}
   printf '%s ' "${to##*/}"
   [ -f "$to/report.json" ] || { echo "broke: $(tail -c 300 "$to.log")" && continue; }
   jq -r 'def r(n): if . then . * n | round / n else . end; def mb(f): [.regions[]? | f] | add // 0 | . / 1e6 | round;
