@@ -5,6 +5,7 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
 )
 
 // Tag is the machine's tag in the log and the prefix of its key.
@@ -33,6 +35,8 @@ type Machine struct {
 type published struct {
 	state   *State
 	changed chan struct{} // closed when a newer state replaces this one
+	// keys are the state's. Deriving them costs as much as a signature, and every pilot that enters needs them.
+	keys func() *auth.Keyring
 }
 
 // NewMachine returns an empty registry.
@@ -43,7 +47,7 @@ func NewMachine() *Machine {
 }
 
 func (m *Machine) publish(state *State) {
-	if old := m.current.Swap(&published{state, make(chan struct{})}); old != nil {
+	if old := m.current.Swap(&published{state: state, changed: make(chan struct{}), keys: sync.OnceValue(state.Keyring)}); old != nil {
 		close(old.changed)
 	}
 }

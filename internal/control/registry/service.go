@@ -244,7 +244,8 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 
 // Enter implements api.GridHandler.
 func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterResponse, error) {
-	state, caller := s.machine.State(), auth.Caller(ctx)
+	current, caller := s.machine.current.Load(), auth.Caller(ctx)
+	state := current.state
 	site := state.Directory.Site(caller.Site)
 	if site == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("site %s is not part of the grid", caller.Site))
@@ -260,7 +261,7 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 		s.gateways[gatewayKey{site.Name, caller.Id, caller.KeyId}] = time.Now()
 	}
 	s.mu.Unlock()
-	session := state.Keyring().Sign(auth.Relay, &api.Claims{
+	session := current.keys().Sign(auth.Relay, &api.Claims{
 		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,
 		OnlyUser: caller.OnlyUser, Id: caller.Id, KeyId: caller.KeyId, EndsMs: caller.ExpiresMs, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),
 	})
