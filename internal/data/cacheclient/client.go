@@ -15,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
@@ -57,7 +58,7 @@ var errNoCache = errors.New("the region has no cache")
 // New returns a client of the caches that the newest directory lists for region.
 func New(dialer *dial.Dialer, region string, directory func() *api.Directory) *Client {
 	reach := func(role api.Role) (*sealed.Client, *liveness.Client) {
-		return sealed.NewClient(dialer, role), liveness.NewClient(&http.Client{Transport: dialer.Bulk(role)})
+		return sealed.NewClient(dialer, role), liveness.NewClient(&http.Client{Transport: stripe.Downloads(dialer.Bulk(role))})
 	}
 	c := &Client{region: region, directory: directory}
 	c.paces = liveness.NewJudge(func() outlier.Rule { return liveness.TransferRule(directory().Lease()) })

@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -178,12 +179,12 @@ func (l *loader) fetchLatest(ctx context.Context, o offer, dir string) (offer, *
 
 func (l *loader) fetch(ctx context.Context, o offer, dir string) (*parcel.Manifest, error) {
 	// Later tries wait longer, in case the checkpoint is behind a slow link.
-	return unpack(ctx, o.via, liveness.Request{Address: o.address, Path: o.path(l.id), Token: l.capability}, o.Hash, dir, l.patience()<<(2*l.tried[o]),
+	return l.unpack(ctx, o.via, liveness.Request{Address: o.address, Path: o.path(l.id), Token: l.capability}, o.Hash, dir, l.patience()<<(2*l.tried[o]),
 		func(m *parcel.Manifest) error { return l.checkSeal(o.Version, m) })
 }
 
 // unpack fetches the parcel that req names into dir, which it empties first, if check passes its manifest.
-func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, hash parcel.Hash, dir string, patience time.Duration, check func(*parcel.Manifest) error) (*parcel.Manifest, error) {
+func (c *Client) unpack(ctx context.Context, via *liveness.Client, req liveness.Request, hash parcel.Hash, dir string, patience time.Duration, check func(*parcel.Manifest) error) (*parcel.Manifest, error) {
 	if err := empty(dir); err != nil {
 		return nil, err
 	}
@@ -192,11 +193,12 @@ func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, has
 		return nil, fmt.Errorf("%w: %w", parcel.ErrLocal, err)
 	}
 	defer root.Close()
-	var short bool // the server has sent all that it has
+	var short bool    // the server has sent all that it has
+	var striped int64 // the parcel's size, once it is known to need several connections
 	stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
 		return openResuming(offset, func(from int64, breaks int) (io.ReadCloser, error) {
 			req.Method, req.From = http.MethodGet, from
-			body, err := via.Call(ctx, req, patience<<min(breaks, 2))
+			body, err := via.Call(stripe.Expect(ctx, striped-from), req, patience<<min(breaks, 2))
 			short = liveness.Status(err) == http.StatusRequestedRangeNotSatisfiable
 			return endWatcher{body, &short}, err
 		})
@@ -206,6 +208,9 @@ func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, has
 	if err == nil {
 		err = check(m)
 	}
+	if err == nil && m.FileBytes() >= stripe.Least && c.isFarCache(req.Address) {
+		striped, _ = m.Size, stream.Close() // the next read asks again
+	}
 	if err == nil {
 		err = m.Unpack(root, m.Files, stream.From)
 	}
@@ -213,6 +218,13 @@ func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, has
 		err = fmt.Errorf("the copy ends early, as after a power cut: %w", parcel.ErrCorrupt)
 	}
 	return m, err
+}
+
+// isFarCache reports whether an address is that of another region's cache. One connection carries little across a long link that loses packets.
+func (c *Client) isFarCache(address string) bool {
+	return slices.ContainsFunc(c.directory().GetNodes(), func(n *api.Node) bool {
+		return n.GetAddress() == address && n.GetRole() == api.Role_ROLE_CACHE && n.GetRegion() != c.region
+	})
 }
 
 // endWatcher notes that an answer came to its proper end, which one that broke on the way does not.

@@ -74,7 +74,7 @@ func (c *Client) LoadPart(ctx context.Context, capability string, id *api.Attemp
 		for _, s := range c.partHolders(id, caches) {
 			req.Address = s.address
 			heard := s.via.Heard(s.address)
-			m, err := unpack(ctx, s.via, req, hash, dir, c.patience()<<min(round, 2), func(*parcel.Manifest) error { return nil })
+			m, err := c.unpack(ctx, s.via, req, hash, dir, c.patience()<<min(round, 2), func(*parcel.Manifest) error { return nil })
 			if err == nil || errors.Is(err, parcel.ErrLocal) {
 				return m, err
 			}

@@ -65,7 +65,7 @@ func (s *service) putPart(w http.ResponseWriter, r *http.Request, id *api.Attemp
 
 func (s *service) getPart(w http.ResponseWriter, r *http.Request, id *api.AttemptID) {
 	if j, v, ok := parsePart(w, r, id); ok {
-		s.parts.serve(w, r, j, v)
+		s.serve(w, r, s.parts, j, v)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
@@ -55,6 +56,7 @@ type service struct {
 	peerConns   *http.Transport
 	toPeers     *liveness.Client
 	gates       gates
+	stripes     stripe.Server // of loads from other regions
 	lone        sync.Map      // the jobs whose second copies are this cache's to make
 	opened      chan struct{} // closed once the saveDirs may be used
 }
@@ -163,6 +165,7 @@ func NewServer(n *node.Node, dir string, limit int64, room Room, others ...Disk)
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
+	n.Handle("GET "+stripe.LanePath, &s.stripes, auth.Data, api.Role_ROLE_CAPABILITY)
 	s.uploader = &uploader{node: n, saveDir: s.saveDir, earned: map[job]float64{}}
 	s.offsite = s.uploader.note
 	return s, nil
@@ -225,12 +228,12 @@ func (s *service) discard(_ http.ResponseWriter, _ *http.Request, j job, attempt
 func (s *service) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
 	if v, ok := parseVersion(w, r); ok {
 		i := slices.IndexFunc(s.loadsOf, func(in *saveDir) bool { return slices.Contains(in.versions(j), v) })
-		s.loadsOf[max(i, 0)].serve(w, r, j, v)
+		s.serve(w, r, s.loadsOf[max(i, 0)], j, v)
 	}
 }
 
-func (v *saveDir) serve(w http.ResponseWriter, r *http.Request, j job, version Version) {
-	f, err := v.open(j, version)
+func (s *service) serve(w http.ResponseWriter, r *http.Request, from *saveDir, j job, version Version) {
+	f, err := from.open(j, version)
 	if errors.Is(err, fs.ErrNotExist) {
 		http.Error(w, "that checkpoint is no longer here", http.StatusNotFound)
 		return
@@ -240,7 +243,7 @@ func (v *saveDir) serve(w http.ResponseWriter, r *http.Request, j job, version V
 	}
 	defer f.Close()
 	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(w, r, "", time.Time{}, f)
+	s.stripes.Wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeContent(w, r, "", time.Time{}, f) })).ServeHTTP(w, r)
 }
 
 func (s *service) save(w http.ResponseWriter, r *http.Request, j job, attempt uint32) {

@@ -52,6 +52,21 @@ func NewTransport(next http.RoundTripper) *Transport {
 	return &Transport{next: next, lanes: make(chan struct{}, allLanes)}
 }
 
+// Downloads wraps next as NewTransport does, for servers that stripe only their answers.
+func Downloads(next *http.Transport) http.RoundTripper { return downloads{next, NewTransport(next)} }
+
+type downloads struct {
+	*http.Transport
+	striped *Transport
+}
+
+func (d downloads) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		return d.striped.RoundTrip(r)
+	}
+	return d.Transport.RoundTrip(r)
+}
+
 type expectKey struct{}
 
 // Expect says that about so many bytes will cross in the request made with ctx: in the answer to a GET, or in a body of unknown length.
