@@ -3,11 +3,16 @@ package simgrid
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/simgrid/simnet"
 )
 
@@ -21,6 +26,18 @@ func (g *grid) capLink(region string, link simnet.Link) {
 	}
 	g.layout.Settings.Copies = 3 // as on many machines
 	must(g.admin.Admin.Apply(context.Background(), &api.ApplyRequest{Layout: g.layout}))
+}
+
+// metric reads one of a server's that has no labels.
+func (g *grid) metric(m *machine, name string) float64 {
+	dialer := must(dial.On(g.desk, g.invitation(m).GetCa(), ""))
+	request := must(http.NewRequestWithContext(context.Background(), http.MethodGet, "https://"+m.Address+"/metrics", nil))
+	resp, err := (&http.Client{Transport: dialer.Bulk(api.ParseRole(m.Role))}).Do(request)
+	check(err)
+	defer resp.Body.Close()
+	_, rest, _ := strings.Cut(string(must(io.ReadAll(resp.Body))), "\n"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return must(strconv.ParseFloat(value, 64))
 }
 
 // sumNew runs a short job on each file of a new dataset, checks them all, and returns how long the task took.
@@ -84,6 +101,30 @@ func TestCommitsPassTheCopiesThatFollowACut(t *testing.T) {
 		g.net.Change(func() { carried = g.regions["r0"].out.Carried })
 		if g.note("the centre has %d bytes, and %d have crossed", copied, carried); copied < jobs*size || carried > 1.5*jobs*size {
 			g.failf("the centre has %d bytes of the %d, and %d have crossed", copied, jobs*size, carried)
+		}
+	})
+}
+
+// A region with one store parks its outputs during a cut. That store has them too, and repairs them while the relays carry them.
+func TestParkedOutputsCrossOnceAndTheSmallDoNotWaitForTheLarge(t *testing.T) {
+	simulate(t, 1, func(g *grid) {
+		const large, size, rate = 24, 400_000, 200e3
+		g.build(shape{matchmakers: 3, origins: 1, regions: 1, stores: 1, pilots: 4, slots: 10})
+		g.capLink("r0", simnet.Link{Rate: rate, Delay: 5 * time.Millisecond, Queue: 500 * time.Millisecond})
+		u := g.newUser("user")
+		skim := u.submit(&api.TaskSpec{Count: large, Program: making("fill", 30, "{job}", size)})
+		plots := u.submit(&api.TaskSpec{Count: 16, Program: making("fill", 30, "{job}", 2000)})
+		time.Sleep(20 * time.Second)
+		g.net.Cut(func(from, to string) bool { return g.named[from].Region == "r0" && g.named[to].Region == "" })
+		time.Sleep(3 * lease)
+		g.net.Cut(nil)
+		healed := time.Now()
+		u.finish(plots)
+		small := time.Since(healed)
+		u.finish(skim)
+		all, crossed := time.Since(healed), g.metric(g.named["r0-store-0"], "tess_store_sent_bytes_total")/(large*size)
+		if g.note("the small took %v, all took %v, and %.2f times their bytes crossed", small, all, crossed); small > all*2/3 || crossed > 1.15 {
+			g.failf("the small took %v of %v, and %.2f times the bytes crossed", small, all, crossed)
 		}
 	})
 }

@@ -21,12 +21,8 @@ import (
 	"example.org/tess/internal/platform/turn"
 )
 
-const (
-	// returnsPerLease sets how often the leader is told again of outputs that are still parked.
-	returnsPerLease = 2
-	// carriers is how many parked outputs go to the stores at once.
-	carriers = 16
-)
+// returnsPerLease sets how often the leader is told again of outputs that are still parked.
+const returnsPerLease = 2
 
 // A returner tells the leader what the ledger has seen, and takes parked outputs to the stores.
 type returner struct {
@@ -35,6 +31,7 @@ type returner struct {
 	caches     *checkpoint.Client
 	stores     *storeclient.Client
 	crossings  *crossing.Turns
+	line       line
 	turns      chan struct{} // has a token for each output under way
 	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
 	spare      sync.Map      // by api.AttemptKey: the reports, as they were, of those that are stored and not yet settled
@@ -170,25 +167,19 @@ func (rt *returner) discard(ctx context.Context, report *api.Report) {
 }
 
 // carry goes on for as long as the leader wants the output, unless the caches have lost it or the stores refuse it.
-func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.Stored, err error) {
+func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.Stored, _ error) {
 	read := &progress{headway: &rt.headway}
 	read.left.Store(2 * report.GetParked().GetSize())
 	for {
-		select {
-		case rt.turns <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		narrowed, done, err := rt.awaitTurn(ctx, report.GetParked().GetSize())
+		if err != nil {
+			return nil, err
 		}
-		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), read, func(p *parcel.Parcel) error {
-			ctx, done, err := rt.crossings.Await(ctx, rt.linked(), p.Size, func() {})
-			if err != nil {
-				return err
-			}
-			defer done()
-			stored, err = rt.stores.Put(ctx, report.GetParked().GetOutputCapability(), api.AttemptObject(report.GetId()), p)
+		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), read, func(p *parcel.Parcel) (err error) {
+			stored, err = rt.stores.Put(narrowed, report.GetParked().GetOutputCapability(), api.AttemptObject(report.GetId()), p)
 			return err
 		})
-		<-rt.turns
+		done()
 		final := slices.ContainsFunc([]error{nil, checkpoint.ErrLost, storeclient.ErrGone, storeclient.ErrRefused, storeclient.ErrTooLarge}, func(e error) bool { return errors.Is(err, e) })
 		if final || !sleep(ctx, rt.node.Directory().Lease()/looksPerLease, nil) {
 			return stored, err

@@ -10,6 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/crossing"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node/nodetest"
 )
@@ -40,7 +41,7 @@ func withParked(t *testing.T, id *api.AttemptID) (*returner, func(slowLeader), *
 	t.Cleanup(cache.Close)
 	d := &api.Directory{Nodes: []*api.Node{{Name: "cache", Role: api.Role_ROLE_CACHE, Region: "r0", Address: cache.Listener.Addr().String()}}}
 	n := nodetest.New(t, &api.Settings{LeaseS: 60}).Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
-	rt := &returner{relay: &relay{node: n, ledger: stock.Open(nil)}, turns: make(chan struct{}, 1)}
+	rt := &returner{relay: &relay{node: n, ledger: stock.Open(nil)}, turns: make(chan struct{}, 1), crossings: crossing.New(n.Role, n.Region, n.Directory)}
 	rt.caches = checkpoint.NewClient(liveness.NewClient(cache.Client()), liveness.NewClient(cache.Client()), "r0", func() *api.Directory { return d })
 	rt.ledger.Listed(&api.Stock{})
 	rt.ledger.Keep(0, &api.Ask{Request: &api.SyncRequest{}}, []*api.Report{{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Parked: &api.Parked{Size: 1}}})

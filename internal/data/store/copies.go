@@ -42,6 +42,8 @@ type shipment struct {
 	size int64
 	mode packs.Mode
 	open opener
+	// overtaken says that the same object may have crossed the link by another way: as a repair, or for an upload.
+	overtaken bool
 }
 
 // self is this store as placement sees it.
@@ -83,11 +85,13 @@ func (s *server) secondCopy(ctx context.Context, c shipment) (string, error) {
 
 // send returns the receipt of a peer or, if that one is late, of a faster one of the others.
 func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []*api.Node) (string, error) {
+	began := time.Now()
 	ctx, done, err := s.awaitLink(ctx, c, peer)
 	if err != nil {
 		return "", err
 	}
 	defer done()
+	c.overtaken = c.overtaken || time.Since(began) > storeclient.LateAfter(s.patience())
 	var raced atomic.Bool
 	receipt, err := s.racer.Race(ctx, storeclient.Transfer{
 		From: s.Region, Size: c.size, Token: s.Token(auth.Store), Patience: s.patience(), LateAfter: storeclient.LateAfter(s.patience()),
@@ -122,13 +126,35 @@ func (s *server) countLater(id packs.ID) {
 }
 
 func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progress *storeclient.Progress) (string, error) {
+	if c.overtaken && peer.GetRegion() != s.Region {
+		if receipt, err := s.putCopy(ctx, c, peer, nil); liveness.Status(err) == 0 { // after any refusal it is sent the bytes
+			return receipt, err
+		}
+	}
 	var body io.ReadCloser
 	var err error
 	progress.Aside(func() { body, err = c.open() })
 	if err != nil {
 		return "", err
 	}
-	id, mode, patience := c.id, c.mode, s.patience()
+	receipt, err := s.putCopy(ctx, c, peer, progress.Reader(body, 0))
+	switch liveness.Status(err) {
+	case http.StatusInsufficientStorage:
+		if c.mode != packs.Sparing { // or else it may well have room for uploads
+			s.peers.Avoid(peer.GetAddress(), 4*s.patience())
+		}
+	case http.StatusUnprocessableEntity:
+		err = s.verifyAfter(c.id, err)
+	}
+	if err == nil {
+		s.sentBytes.Add(float64(c.size))
+	}
+	return receipt, err
+}
+
+// putCopy returns a peer's receipt for a parcel. With no body, the peer takes the parcel from its own disk.
+func (s *server) putCopy(ctx context.Context, c shipment, peer *api.Node, body io.ReadCloser) (string, error) {
+	id, mode, size, patience := c.id, c.mode, c.size, s.patience()
 	if mode != packs.Once && placement.To(peer, s.Region) != placement.Near {
 		patience = s.farPatience()
 	}
@@ -142,16 +168,11 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	if mode == packs.Sparing {
 		path += "&sparing=1"
 	}
-	receipt, err := s.peers.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
-		Token: s.Token(auth.Store), Body: progress.Reader(body, 0), Size: c.size}, patience)
-	switch liveness.Status(err) {
-	case http.StatusInsufficientStorage:
-		if mode != packs.Sparing { // or else it may well have room for uploads
-			s.peers.Avoid(peer.GetAddress(), 4*s.patience())
-		}
-	case http.StatusUnprocessableEntity:
-		err = s.verifyAfter(id, err)
+	if body == nil {
+		path, size = path+"&own=1", 0
 	}
+	receipt, err := s.peers.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
+		Token: s.Token(auth.Store), Body: body, Size: size}, patience)
 	if err != nil {
 		return "", err
 	}
@@ -159,12 +180,22 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	if claims, err := auth.Peek(string(receipt)); err != nil || claims.GetName() != peer.GetName() {
 		return "", fmt.Errorf("the server at %s is not %s", peer.GetAddress(), peer.GetName())
 	}
-	s.sentBytes.Add(float64(c.size))
 	s.relyOnReceipt(id, string(receipt))
 	return string(receipt), nil
 }
 
+// acceptCopy treats this store's own copy, if it is asked to take that, just as if it had come again. So it is verified and synced before it is vouched for.
 func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+	if id, err := requested(r, true); err == nil && r.URL.Query().Has("own") {
+		if err := s.disk.Check(id, beat.Watch); err != nil { // which drops a spoiled one, so that the bytes replace it
+			return nil, err
+		}
+		r = r.Clone(r.Context())
+		if r.Body, err = s.opener(id, unpaced)(); err != nil {
+			return nil, err
+		}
+		defer r.Body.Close()
+	}
 	id, m, body, err := s.arriving(r, beat)
 	if err != nil {
 		return nil, err

@@ -95,6 +95,12 @@ func (s *server) stillHeld(ctx context.Context, id packs.ID, receipt string) boo
 	return ok && answer.Has[0]
 }
 
+// hasAlready reports whether an earlier try of an upload got this far. Its lone copy has then been given to repair.
+func (s *server) hasAlready(id packs.ID) bool {
+	_, err := s.disk.Find(id)
+	return err == nil
+}
+
 // keepSmall returns another store's receipt.
 func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest, body io.Reader) (string, error) {
 	data := append(make([]byte, 0, m.Size), m.Head()...)[:m.Size]
@@ -102,9 +108,9 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 	if _, err := io.ReadFull(body, files); err != nil {
 		return "", err
 	}
-	kept := make(chan error, 1)
+	kept, again := make(chan error, 1), s.hasAlready(id)
 	go func() { kept <- s.keep(ctx, id, m, bytes.NewReader(files), packs.Once) }()
-	receipt, copyErr := s.secondCopy(ctx, shipment{id, m.Size, packs.Once, func() (io.ReadCloser, error) {
+	receipt, copyErr := s.secondCopy(ctx, shipment{id: id, size: m.Size, mode: packs.Once, overtaken: again, open: func() (io.ReadCloser, error) {
 		return io.NopCloser(bytes.NewReader(data)), nil
 	}})
 	if err := <-kept; err != nil {
@@ -136,9 +142,10 @@ func (s *server) keepLarge(ctx context.Context, id packs.ID, m *parcel.Manifest,
 		<-kept
 		return s.opener(id, unpaced)()
 	}
+	c := shipment{id: id, size: m.Size, mode: packs.Once, open: open, overtaken: s.hasAlready(id)}
 	go func() {
 		defer passed.Close()
-		text, _ := s.send(ctx, shipment{id, m.Size, packs.Once, open}, peers[0], placement.Elsewhere(peers[1:], s.self())) // finish tries again
+		text, _ := s.send(ctx, c, peers[0], placement.Elsewhere(peers[1:], s.self())) // finish tries again
 		receipt <- text
 	}()
 	tee := &optionalWriter{w: pass}
@@ -181,7 +188,7 @@ func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	} else if err != nil {
 		return nil, err
 	}
-	receipt, err := s.secondCopy(beat.Follow(r.Context()), shipment{id, m.Size, packs.Once, s.opener(id, beat.Watch)})
+	receipt, err := s.secondCopy(beat.Follow(r.Context()), shipment{id: id, size: m.Size, mode: packs.Once, open: s.opener(id, beat.Watch), overtaken: true})
 	if err != nil {
 		s.backlog.add(entry{id: id, lack: secondCopy, owner: ownerOf(r.Context())})
 		return nil, err

@@ -55,6 +55,6 @@ func (s *server) passCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, er
 	if peer.GetRole() != api.Role_ROLE_STORE {
 		return nil, refuse(http.StatusBadRequest, "there is no such store")
 	}
-	receipt, err := s.send(beat.Follow(r.Context()), shipment{id, o.Size, packs.Sparing, s.opener(id, beat.Watch)}, peer, nil)
+	receipt, err := s.send(beat.Follow(r.Context()), shipment{id: id, size: o.Size, mode: packs.Sparing, open: s.opener(id, beat.Watch)}, peer, nil)
 	return []byte(receipt), err
 }

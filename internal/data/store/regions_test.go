@@ -146,3 +146,35 @@ func TestAnOutputThatCommitsLateStillGoesHome(t *testing.T) {
 		waittest.Until(t, stored.Object+" is at the centre alone", func() bool { return slices.Equal(g.holders(stored), g.stores[:2]) })
 	}
 }
+
+func TestAnUploadThatComesAgainCrossesTheLinkOnlyIfTheFarCopyIsNotWhole(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"small": 50_000, "large": 600_000} {
+		t.Run(name, func(t *testing.T) {
+			g := newGridOn(t, &api.Settings{LeaseS: 3600}, anyAddress, Config{}, "c0", "r0-a")
+			centre, lone := g.stores[0], g.stores[1]
+			waittest.Until(t, "the first surveys", g.surveyed)
+			g.client.Region = "r0"
+			data := parceltest.Noise(name, size)
+			p := parceltest.Files{"result": data}.Parcel(t)
+			put := func() (stored *api.Stored, crossed int64) {
+				before := centre.moved.Load()
+				stored, err := g.put("task/1/0/1/", p) // which checks both receipts
+				check(t, err)
+				return stored, centre.moved.Load() - before
+			}
+			put()
+			if _, crossed := put(); crossed > int64(size/4) {
+				t.Errorf("%d bytes crossed for %d that were there", crossed, size)
+			}
+			if !parceltest.Flip(t, centre.Dir, data[:64]) {
+				t.Fatal("the centre has no copy")
+			}
+			stored, crossed := put()
+			if crossed < int64(size) {
+				t.Errorf("the centre vouched for a spoiled copy after %d bytes", crossed)
+			}
+			g.mustBeOn([]*api.Stored{stored}, centre, lone)
+		})
+	}
+}

@@ -66,7 +66,7 @@ func (r *relief) offer(ctx context.Context, o packs.Object, holders []*api.Node)
 		}
 		r.excess, r.room[peer.GetName()] = r.excess-o.Size, r.room[peer.GetName()]-o.Size
 		r.copies.Go(func() error {
-			if _, err := s.send(ctx, shipment{o.ID, o.Size, packs.Sparing, s.opener(o.ID, unpaced)}, peer, nil); err != nil {
+			if _, err := s.send(ctx, shipment{id: o.ID, size: o.Size, mode: packs.Sparing, open: s.opener(o.ID, unpaced)}, peer, nil); err != nil {
 				return err
 			}
 			r.mu.Lock()

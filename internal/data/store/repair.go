@@ -390,7 +390,7 @@ func (r repair) copyTo(ctx context.Context, peer *api.Node, others []*api.Node, 
 	if err != nil {
 		return nil, err
 	}
-	c := shipment{id, o.Size, packs.Sparing, r.opener(id, unpaced)}
+	c := shipment{id: id, size: o.Size, mode: packs.Sparing, open: r.opener(id, unpaced)}
 	var receipt string
 	if status := r.view.statuses[peer.GetName()]; status != nil && placement.SpaceOf(status).BelowReserve() < o.Size {
 		err = refuse(http.StatusInsufficientStorage, "it has only its reserve left")

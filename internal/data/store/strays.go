@@ -120,7 +120,7 @@ func (r repair) copyHome(ctx context.Context, o packs.Object, home string, holde
 		if !placement.Among(r.view.up, peer) || room < o.Size || !wanted(peer) {
 			continue
 		}
-		_, err := r.send(ctx, shipment{o.ID, o.Size, packs.Sparing, r.opener(o.ID, unpaced)}, peer, nil)
+		_, err := r.send(ctx, shipment{id: o.ID, size: o.Size, mode: packs.Sparing, open: r.opener(o.ID, unpaced)}, peer, nil)
 		if status := liveness.Status(err); errors.Is(err, packs.ErrNotFound) || status == http.StatusGone {
 			return nil // deleted or dropped meanwhile
 		} else if err == nil {
