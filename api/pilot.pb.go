@@ -496,6 +496,7 @@ type SyncRequest struct {
 	Lessons        []*Lesson              `protobuf:"bytes,80,rep,name=lessons,proto3" json:"lessons,omitempty"`                                // repeated for as long as their attempts are listed
 	Local          *Local                 `protobuf:"bytes,47,opt,name=local,proto3" json:"local,omitempty"`                                    // goes no further than the relay
 	OldestKey      uint32                 `protobuf:"varint,546,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`         // that the capabilities of its attempts need; 0 if it has none
+	SetupS         float64                `protobuf:"fixed64,562,opt,name=setup_s,json=setupS,proto3" json:"setup_s,omitempty"`                 // the part of its latest piece's wall_s, less stalled_s, that came before the first run of the program or after the last
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -659,6 +660,13 @@ func (x *SyncRequest) GetLocal() *Local {
 func (x *SyncRequest) GetOldestKey() uint32 {
 	if x != nil {
 		return x.OldestKey
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetSetupS() float64 {
+	if x != nil {
+		return x.SetupS
 	}
 	return 0
 }
@@ -3814,7 +3822,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"keep_bytes\x18\x86\x04 \x01(\x03R\tkeepBytes\x12\x1f\n" +
 	"\bper_hour\x18\xd6\x03 \x01(\x01H\x00R\aperHour\x88\x01\x01B\v\n" +
-	"\t_per_hour\"\xa5\x05\n" +
+	"\t_per_hour\"\xbf\x05\n" +
 	"\vSyncRequest\x12\x1c\n" +
 	"\tto_centre\x18\xae\x03 \x01(\bR\btoCentre\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -3838,7 +3846,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\alessons\x18P \x03(\v2\x0f.tess.v1.LessonR\alessons\x12$\n" +
 	"\x05local\x18/ \x01(\v2\x0e.tess.v1.LocalR\x05local\x12\x1e\n" +
 	"\n" +
-	"oldest_key\x18\xa2\x04 \x01(\rR\toldestKeyB\x0e\n" +
+	"oldest_key\x18\xa2\x04 \x01(\rR\toldestKey\x12\x18\n" +
+	"\asetup_s\x18\xb2\x04 \x01(\x01R\x06setupSB\x0e\n" +
 	"\f_time_left_s\"\x8e\x01\n" +
 	"\x05Local\x12-\n" +
 	"\tentrusted\x18\x01 \x03(\v2\x0f.tess.v1.ReportR\tentrusted\x12\x18\n" +

@@ -164,6 +164,9 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 		finished = new(usage(report.GetUsage()))
 		finished.Output, finished.Part = report.GetStored().GetSize(), report.GetPart().GetSize()
 		finished.PartLeft = report.GetPart().GetRegion() != a.pilot.region
+		if setup := a.pilot.request.GetSetupS(); setup > 0 {
+			finished.Setup = min(setup, finished.Computed)
+		}
 	}
 	if a.task.Preview && report.GetPart() != nil && report.GetUsage().GetEntries() == 0 {
 		r.sched.Barren(a.id)

@@ -62,3 +62,22 @@ func TestSmallPiecesAddUpToTheirJob(t *testing.T) {
 		t.Errorf("the pieces of task %d took 100 s, and a job is taken to last %.0f", task, got)
 	}
 }
+
+func TestNoPieceIsCutShorterThanItsSetupIsWorth(t *testing.T) {
+	pieces := func(setup float64) int {
+		g := newRig(t, Config{})
+		g.hold("a", 1)
+		g.join(Machine{Resources: Resources{Cores: 20}, Region: "a"})
+		for range 6 {
+			g.submit(Task{User: "u"}, inSteps(20, 1))
+			for g.match(); len(g.running) > 0; g.running = g.running[1:] {
+				g.End(g.running[0].ID, &Usage{Computed: 5, Setup: setup})
+			}
+		}
+		g.submit(Task{User: "u"}, inSteps(20, 1))
+		return len(g.match())
+	}
+	if free, dear := pieces(0), pieces(4); free != 20 || dear > 10 {
+		t.Errorf("a job was cut into %d pieces, and into %d where each takes 4 s to set up", free, dear)
+	}
+}

@@ -239,7 +239,7 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 		s.state.Learn(r, forecast.Shown{Seconds: j.Done + finished.Computed, Part: 1, Stage: forecast.Finished})
 		s.learn(j, finished)
 		if j.Share < 1 {
-			s.state.Start += (min(max(r.Held-finished.Computed, 0), s.state.Config.Lease) - s.state.Start) / 32
+			s.state.Start += (min(max(r.Held-finished.Computed, 0)+finished.Setup, s.state.Config.Lease) - s.state.Start) / 32
 		}
 	}
 	r.Ends()

@@ -152,6 +152,7 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 	case err != nil:
 	case a.leavesPart():
 		result, err = a.packPart(report)
+		a.runner.setup.Store(int64(a.meter.Setup()))
 	default:
 		result, err = a.reusing.pack(files)
 	}

@@ -18,3 +18,12 @@ func TestAResumedPieceStoresItsSaveAgainAsItsOwn(t *testing.T) {
 		t.Errorf("it stored %v for piece %d", j.version, j.savedPiece)
 	}
 }
+
+func TestAPiecesSetupLeavesOutItsPrograms(t *testing.T) {
+	const step = 100 * time.Millisecond
+	j := newCutJob(t, "sleep 0.1")
+	u := j.finish(j.piece(0, 3), 0).GetUsage()
+	if setup, wall := j.runner.Setup(), api.Duration(u.GetWallS()); setup <= 0 || setup > wall-3*step {
+		t.Errorf("setting up took %v of %v, with three steps of %v", setup, wall, step)
+	}
+}

@@ -116,6 +116,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		watching.Go(func() { a.watchSoftware(w.done, kill) })
 	}
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
+	a.meter.Begins()
 	result, err := carryOut(ctx, sandbox.Command{
 		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Cores: a.plan.Cores(), Until: until,
 		Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,

@@ -85,7 +85,11 @@ type Runner struct {
 	boxes     *workdir.Boxes
 	parking   stayup.Parking
 	memory    atomic.Int64 // of the attempts that have a sandbox
+	setup     atomic.Int64 // a time.Duration
 }
+
+// Setup is what the latest piece spent on setting up and packing, which each further cut of a job would cost again.
+func (r *Runner) Setup() time.Duration { return time.Duration(r.setup.Load()) }
 
 // NewRunner prepares cfg.Dir.
 func NewRunner(cfg Config) (*Runner, error) {

@@ -130,7 +130,7 @@ func (l *loop) ask(ctx context.Context) {
 	lease := l.uplink.lease()
 	req := &api.SyncRequest{
 		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, BacklogBytes: l.runner.Backlog(), SentBytes: l.cfg.Cloud.Sent(),
-		TimeLeftS: l.timeLeft(), Leaving: l.notice.came(), DirectoryEpoch: l.uplink.directory().GetEpoch(),
+		TimeLeftS: l.timeLeft(), Leaving: l.notice.came(), DirectoryEpoch: l.uplink.directory().GetEpoch(), SetupS: l.runner.Setup().Seconds(),
 	}
 	if l.machine.GetOneUser() {
 		req.User = l.cfg.FallbackUser

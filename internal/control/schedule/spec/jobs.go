@@ -144,6 +144,7 @@ type Needs struct {
 // Usage is what an attempt was measured to do.
 type Usage struct {
 	Computed     float64 // run time, without waits for input
+	Setup        float64 // about how much of that, for a finished piece, went on setting it up and packing its part
 	Read, Missed int64
 	Fetched      int64   // the bytes that caches have sent it
 	Waited       float64 // for those

@@ -2,6 +2,7 @@
 package meter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -46,6 +47,8 @@ type Meter struct {
 	refused, declined string
 	// workedAtSave is how long the attempt had run, less its stalls, at its last save.
 	workedAtSave time.Duration
+	// The same when its first program began, and when its last ended.
+	workedAtFirst, workedAtLast time.Duration
 
 	Abandoned abandoned
 }
@@ -106,6 +109,29 @@ func (m *Meter) Stalled() time.Duration {
 	return m.waited
 }
 
+func (m *Meter) worked() time.Duration {
+	stalled := m.Stalled()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.start) - stalled
+}
+
+// Begins says that a program is about to run.
+func (m *Meter) Begins() {
+	worked := m.worked()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.workedAtFirst = cmp.Or(m.workedAtFirst, worked)
+}
+
+// Setup is the time that the attempt has spent before its first program and since its last, without waits for data.
+func (m *Meter) Setup() time.Duration {
+	worked := m.worked()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.workedAtFirst + worked - m.workedAtLast
+}
+
 // Runs takes what the program that is running has used so far.
 func (m *Meter) Runs(cpu time.Duration, memory int64) {
 	m.mu.Lock()
@@ -115,9 +141,10 @@ func (m *Meter) Runs(cpu time.Duration, memory int64) {
 
 // Ran takes what a program that has ended used.
 func (m *Meter) Ran(result sandbox.Result) {
+	worked := m.worked()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.cpu, m.running = m.cpu+result.CPU, 0
+	m.cpu, m.running, m.workedAtLast = m.cpu+result.CPU, 0, worked
 	m.peakMemory = max(m.peakMemory, result.PeakMemory)
 }
 
