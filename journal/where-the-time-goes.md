@@ -507,8 +507,8 @@ The builds differ by more than the links' changes. While one origin is down, fro
 **The model is 7% early behind cards and 14% behind dropping caps, so the aim of 5% is still missed.**
 
 - **Links set the finish, and carry more than they must.** The bound counts 38 GB. Blocks and descriptions make that 47 in the model, which lends 1.3 more. Real leaders lent 4 and 9, and plain TCP gets only 90% of these links.
-- **They still dip while the caches are fullest.** Behind cards, origins sent about 50 MB/s in the sixth and seventh minutes, with both up, where the links could take 82. We have not found why (5322).
-- **Outputs made during a cut take as long as before to drain, or longer** (5321). The region's way out is full for those minutes, and new outputs now go first. Sending the smallest first is untried.
+- **They still dip while the caches are fullest.** Behind cards, origins sent about 50 MB/s in the sixth and seventh minutes, with both up, where the links could take 82. The cause was [the election](idle-links-after-an-election.md), and is mended.
+- **Outputs made during a cut take as long as before to drain, or longer** (5321). The region's way out is full for those minutes, and new outputs now go first. Many also [crossed twice](parked-outputs.md), which is mended.
 
 These two nights and the two on 27 machines took 424 core-hours.
 
