@@ -288,10 +288,21 @@ func (c *Core) startReads() {
 	if n := len(l.reads); len(l.newReads) == 0 || n >= inFlight && l.reads[n-inFlight].index == 0 {
 		return
 	}
-	l.serial++
-	l.reads = append(l.reads, read{serial: l.serial, done: l.newReads})
+	l.reads = append(l.reads, read{serial: c.askToConfirm(), done: l.newReads})
 	l.newReads = nil
-	c.node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.serial))
+}
+
+func (c *Core) askToConfirm() (serial uint64) {
+	c.leader.serial++
+	c.node.ReadIndex(binary.BigEndian.AppendUint64(nil, c.leader.serial))
+	return c.leader.serial
+}
+
+// askReadsAgain follows a change of members. Raft looks at a read only when a heartbeat is answered, and one who is left alone sends none.
+func (c *Core) askReadsAgain() {
+	if l := c.leader; l != nil && len(l.reads) > 0 {
+		c.askToConfirm()
+	}
 }
 
 func (c *Core) confirmReads(states []raft.ReadState) {

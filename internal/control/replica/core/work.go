@@ -274,6 +274,7 @@ func (c *Core) Applied(state *Applied, outcomes []Outcome) {
 					return
 				}
 				c.node.ApplyConfChange(change)
+				c.askReadsAgain()
 			}
 		}
 	}

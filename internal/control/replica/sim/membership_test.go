@@ -83,6 +83,41 @@ func TestARemovedMemberAcknowledgesNothingWhileTheLeaderIsSlowToApply(t *testing
 	}
 }
 
+// The last other member goes before the leader has applied its removal, so nobody answers the heartbeats that would confirm reads.
+func TestReadsThatWaitForTheLastOtherMemberEndWithItsRemoval(t *testing.T) {
+	for _, reads := range []int{1, 10} {
+		w := newWorld(1, 2, false)
+		problem := w.play(func() {
+			w.awaitWhole()
+			w.runFor(time.Second)
+			leader, leaving := w.leader(), w.follower()
+			l := leader.life
+			l.later(0, func() { l.core.Remove(leaving.name, func(error) {}) })
+			leader.backlog, leaving.backlog = 150*time.Millisecond, time.Hour
+			w.runFor(100 * time.Millisecond)
+			leaving.stop(false)
+			answered := 0
+			for i := range reads {
+				l.later(time.Duration(i)*time.Millisecond, func() {
+					l.core.Barrier(func(err error) {
+						if err == nil {
+							answered++
+						}
+					})
+				})
+			}
+			if w.runFor(5 * time.Second); answered != reads {
+				violate("%d of %d reads were answered", answered, reads)
+			}
+			leader.backlog, leaving.backlog = 0, 0
+			leaving.replaceDisk(vfs.NewCrashableMem())
+		})
+		if problem != "" {
+			t.Error(problem)
+		}
+	}
+}
+
 // A learner's promotion reaches only the learner, and the leader's disk is put back. No voter can ever match that log.
 func TestALearnerThatAloneHoldsItsPromotionBlocksNoElection(t *testing.T) {
 	for seed := range uint64(5) {
