@@ -76,3 +76,25 @@ The pages that were edited here lost about 5,500 words, and the two rewritten pa
 | The promises | 2,700 | Each limit is part of what the fault tests check. |
 
 Without the flags' descriptions the manual would come within about a thousand words of the aim. That would meet the number and not its purpose, since the rest would be just as long to read.
+
+## A first reading of the manual of 0.9
+
+A model that had never seen tess followed the pages on one machine. It read no source until the last item below.
+Each job's output ended in random bytes, so that a job that ran again could not pass for a kept output, and every task was fetched and compared after each fault.
+
+| Tried | Result |
+|---|---|
+| Install from source, from a `git+file://` URL and from the wheel of `deploy/release`, and run the tutorial with each | All histograms were identical. No package index was in reach, so the dependencies came from conda, and pip's fetching of `[map]` was not tried. |
+| A night of 398 jobs on the wheel's program | The replay found no broken promise. |
+| `quorum lost`; restores with the log, with moved stores, at new addresses, from a stopped folder, with one store of four, and of a backup of 0.8 | Every output was the same. |
+| `--backup-only` | It forgot the later tasks, as the page says. |
+| A lost store, disk and `--dir`; two stores' disks; two stores' machines; one site left; regional stores, with one site down; a moved destination that lacked a file | Every output was the same. |
+| An upgrade from 0.8, one server at a time, with jobs running | Every output was the same, and the check passed within two seconds of each start. |
+| Skims to Parquet and to ROOT, each with its pilot killed twice in the merge | Both had the same 153,246 events as a local run, in order. |
+
+The page on recovery was wrong in three places, each of which would have stopped an operator in the middle of a restore.
+`--save client.yaml` is refused, since that file exists. One `--store` is not enough if the stores moved while no matchmaker ran: `restore` went on asking for the others at their old addresses.
+And an admin's `tess status` lists only the admin's tasks, so a good restore looked empty.
+
+One fault of the product was found, and is not fixed. On a grid that had a leader throughout, `tess grid --report` called 83% of the time `unrecorded`.
+`whileWorking` drops a period's idle time before its first work and after its last, even when that period lies inside the report. It matters only where short bursts of work have gaps between them.
