@@ -43,7 +43,8 @@ type grid struct {
 	rates   [2]float64      // of the links
 	cold    float64         // bytes a second
 	waits   *api.FetchWaits // into a, in each tick
-	egress  float64         // of the origin o, which sends all
+	egress  float64         // of the origin o, which sends all but copies
+	copied  float64         // bytes a second that come from other regions
 	asked   int
 }
 
@@ -84,7 +85,7 @@ func (g *grid) log() {
 func (g *grid) look() {
 	g.Look(hours.Scene{Now: g.now, NowMs: g.nowMs(), Lease: lease, ColdBytes: tick * g.cold, Sites: g.sites, Regions: []hours.Region{
 		{Name: "a", Fetched: tick * g.rates[0], Capped: true, Waits: g.waits}, {Name: "b", Fetched: tick * g.rates[1]},
-	}, Origins: map[string]float64{"o": tick * (g.rates[0] + g.rates[1])}, Egress: map[string]float64{"o": g.egress}})
+	}, Origins: map[string]float64{"o": tick * (g.rates[0] + g.rates[1] - g.copied)}, Egress: map[string]float64{"o": g.egress}})
 }
 
 func (g *grid) pass(seconds float64) {

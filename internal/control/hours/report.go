@@ -48,7 +48,7 @@ func OfPeriod(r pebble.Reader, unlogged []*Entry, fromMs, toMs int64) (*api.Hour
 	h.Causes, h.LentCoreS, h.Regions = causes(&seconds, &all), all.total(lentCores), regions(parts, &all, step)
 	h.Sites, h.Origins = sites(parts, &all, step), origins(parts, &all, step)
 	h.Bounds = bounds(parts, &all, h)
-	h.Limit = behindLinks(limit(&seconds, h), h)
+	h.Limit = behindLinks(limit(&seconds, h), parts)
 	if least := h.GetBounds()[0].GetSeconds(); least > 0 {
 		h.OverBound = h.GetTakenS() / least
 	}
@@ -159,23 +159,34 @@ func limit(seconds *sums, h *api.Hours) *api.Spent {
 // behindLinks names an origin in place of the links, if they were full only of copies.
 //
 // The planner orders no more than an origin sends, and fills the links from other regions, so at each moment jobs do wait for a link.
-// That shows only over a period: the origin had a queue, sent far less than the links could carry, and was at its best for longer than they were.
-func behindLinks(l *api.Spent, h *api.Hours) *api.Spent {
-	var fetched, could, forLinks, atOrigins float64
-	for _, r := range h.GetRegions() {
-		fetched, could = fetched+r.GetFetchedBytes(), could+r.GetLinkBytes()
-		forLinks, atOrigins = forLinks+r.GetLinkWaitS(), atOrigins+r.GetOriginWaitS()
-	}
-	if link, _, _, _ := Link.words(); l.GetCause() != link || could == 0 || atOrigins <= notable*forLinks {
+// But every byte must first leave an origin. If the origins at their best could have sent far less than the links carried, and one of them
+// was near its best while the jobs waited, then faster links would only have carried more copies.
+func behindLinks(l *api.Spent, parts []sums) *api.Spent {
+	if link, _, _, _ := Link.words(); l.GetCause() != link {
 		return l
 	}
-	for _, o := range h.GetOrigins() {
-		if most := o.GetBestBytesPerS() * h.GetTakenS(); most < fullLink*could && o.GetSentBytes()/most > max(fetched/could, fullLink) {
-			name, _, _, _ := Origin.words()
-			return &api.Spent{Cause: name, Place: o.GetName(), Seconds: l.GetSeconds(), Text: Origin.resource(o.GetName()) + ", which sent all that it could while the links carried copies"}
+	var waited, links, origins float64
+	meanwhile := map[string]float64{} // what each origin sent, weighted by the wait
+	for i := range parts {
+		wait := parts[i].total(Link)
+		waited, links = waited+wait, links+wait*parts[i].total(fetchedBytes)
+		for k, sent := range parts[i].rows {
+			if k.kind == originBytes {
+				meanwhile[k.place] += wait * sent
+			}
 		}
 	}
-	return l
+	busiest := ""
+	for _, name := range slices.Sorted(maps.Keys(meanwhile)) {
+		if origins += waited * best(parts, key{originBytes, name}); meanwhile[name] > meanwhile[busiest] {
+			busiest = name
+		}
+	}
+	if origins >= fullLink*links || meanwhile[busiest] <= fullLink*waited*best(parts, key{originBytes, busiest}) {
+		return l
+	}
+	name, _, _, _ := Origin.words()
+	return &api.Spent{Cause: name, Place: busiest, Seconds: l.GetSeconds(), Text: Origin.resource(busiest) + ", which sent all that it could while the links carried copies"}
 }
 
 // bounds pours what the period's jobs needed into all that could have supplied it.
