@@ -390,3 +390,21 @@ func TestTheLinksBoundCountsOnlyColdBytesWhileThereIsWork(t *testing.T) {
 		t.Errorf("two links that fetch the same bytes take %v times the first of %v", h.GetOverBound(), h.GetBounds())
 	}
 }
+
+func TestIdleTimeBetweenBurstsOfWorkIsRecorded(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.pass(20)
+	for task := range uint64(3) {
+		s := g.start(task+1, 0)
+		g.pass(10)
+		g.end(s, 0, api.Outcome_OUTCOME_SUCCEEDED, &api.Usage{WallS: 10})
+		g.Close(task+1, g.now)
+		g.pass(100)
+	}
+	h := g.report()
+	wantSeconds(t, h.GetCauses(), map[string]float64{"running": 3, "tail": 27, "no_work": 200})
+	if cores := h.GetLentCoreS() / h.GetTakenS(); math.Abs(cores-10) > 0.1 {
+		t.Errorf("%v cores were lent", cores)
+	}
+}

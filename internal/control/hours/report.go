@@ -74,50 +74,61 @@ func read(r pebble.Reader, unlogged []*Entry, fromMs, toMs int64) (sheets []*She
 	return sheets, err
 }
 
-// divide spreads the sheets over h's columns. One with work is taken to have had it evenly from its first to its last.
+// divide spreads the sheets over h's columns. A period with work is taken to have had it evenly from its first to its last.
 func divide(sheets []*Sheet, h *api.Hours) []sums {
 	// Entries split a period, and a correction comes without the times of the work that it corrects.
-	worked := map[period]*sums{}
+	periods := map[period]*sums{}
+	for _, s := range sheets {
+		p := period{s.GetWidthS(), s.GetStartS()}
+		periods[p] = cmp.Or(periods[p], &sums{})
+		periods[p].merge(s, 1)
+	}
 	for _, s := range sheets {
 		for _, width := range widths() {
-			if p := (period{width, s.GetStartS() - s.GetStartS()%int64(width)}); width >= s.GetWidthS() {
-				worked[p] = cmp.Or(worked[p], &sums{})
-				worked[p].worked(s.GetFirstMs(), s.GetLastMs())
+			if wider := periods[period{width, s.GetStartS() - s.GetStartS()%int64(width)}]; wider != nil && width > s.GetWidthS() {
+				wider.worked(s.GetFirstMs(), s.GetLastMs())
 			}
 		}
 	}
 	parts, perMs := make([]sums, columns), columns/float64(h.GetToMs()-h.GetFromMs())
-	for _, s := range sheets {
-		fromMs, toMs := s.fromMs(), s.toMs()
-		if w := worked[period{s.GetWidthS(), s.GetStartS()}]; w.lastMs > w.firstMs {
-			fromMs, toMs, s = w.firstMs, w.lastMs, whileWorking(s)
-		}
+	spread := func(s *Sheet, fromMs, toMs int64, overMs float64) {
 		from, to := float64(fromMs-h.GetFromMs())*perMs, float64(toMs-h.GetFromMs())*perMs
-		for i := int(max(from, 0)); i < columns && float64(i) < to; i++ {
-			parts[i].merge(s, (min(to, float64(i+1))-max(from, float64(i)))/(to-from))
+		for i := int(max(from, 0)); i < columns && float64(i) < to && from < to; i++ {
+			parts[i].merge(s, (min(to, float64(i+1))-max(from, float64(i)))/(overMs*perMs))
 		}
+	}
+	for p, sum := range periods {
+		s := sum.into(&Sheet{WidthS: p.width, StartS: p.start})
+		if s.GetLastMs() <= s.GetFirstMs() {
+			spread(s, s.fromMs(), s.toMs(), float64(s.toMs()-s.fromMs()))
+			continue
+		}
+		around, idle := sum.takeIdleEnds()
+		spread(sum.into(&Sheet{}), s.GetFirstMs(), s.GetLastMs(), float64(s.GetLastMs()-s.GetFirstMs()))
+		from, to := max(s.fromMs(), h.GetFromMs()), min(s.toMs(), h.GetToMs())
+		endsMs := max(1000*idle, float64(max(s.GetFirstMs()-from, 0)+max(to-s.GetLastMs(), 0)))
+		spread(around, from, s.GetFirstMs(), endsMs)
+		spread(around, s.GetLastMs(), to, endsMs)
 	}
 	return parts
 }
 
-// whileWorking returns a copy of s without the idle time before its first work and after its last.
-func whileWorking(s *Sheet) *Sheet {
-	var sum sums
-	sum.merge(s, 1)
-	busy, idle := sum.total(busySeconds), sum.total(idleSeconds)
-	if idle == 0 {
-		return s
-	}
-	between := min(idle, max(float64(s.GetLastMs()-s.GetFirstMs())/1000-busy, 0))
-	for k := range sum.rows {
-		switch k.kind {
-		case idleSeconds, NoWork:
-			sum.rows[k] *= between / idle
-		case lentCores, siteCores:
-			sum.rows[k] *= (busy + between) / (busy + idle)
+// takeIdleEnds removes the idle time before the first work and after the last, and returns it with its seconds.
+func (s *sums) takeIdleEnds() (*Sheet, float64) {
+	var ends sums
+	busy, idle := s.total(busySeconds), s.total(idleSeconds)
+	outside := max(idle-max(float64(s.lastMs-s.firstMs)/1000-busy, 0), 0)
+	for k, amount := range s.rows {
+		switch {
+		case outside == 0:
+		case k.kind == idleSeconds, k.kind == NoWork:
+			ends.add(k, amount*outside/idle)
+		case k.kind == lentCores, k.kind == siteCores:
+			ends.add(k, amount*outside/(busy+idle))
 		}
+		s.rows[k] -= ends.rows[k]
 	}
-	return sum.into(&Sheet{WidthS: s.GetWidthS(), StartS: s.GetStartS()})
+	return ends.into(&Sheet{}), outside
 }
 
 // shareTime adds a column's seconds, shared as its cores were.
