@@ -12,3 +12,5 @@ Nineteen machines with about 50 cores answer these: two for each region's server
 The faults were fixed beforehand. Beside the ordeal's own, the joining region is cut off for 12 s at 60 s, and the farthest for 45 s at 240 s.
 Power is cut on an origin with a store at about 80 s, on all five matchmakers at 110 s, on half of the joining region's servers at 180 s,
 on all the servers of the farthest region during its cut, and on the other origin with a store at 310 s.
+
+One more question was added after the first night, which has no regional stores: **does `harsh-night` pass with real power cuts?** On separate machines it [never has](heavy-machines.md).

@@ -3,9 +3,11 @@
 It makes the night's partitions of regions on the clock. The hosts on the other side are routed into the loopback
 device, where packets vanish. With MTU, packets to other regions are held to that size. After a power cut it writes a
 history that tells the checker when that was. A host is in the region whose name its first place begins with.
+A host that has only a cache is held to that cache's rate, by a queue that drops nothing, like a network card.
 """
 
 import json
+import math
 import re
 import socket
 import subprocess
@@ -19,10 +21,13 @@ topology = json.loads(Path(night, "topology.json").read_text())
 events = [json.loads(line) for line in Path(night, "events.jsonl").read_text().splitlines()]
 cuts = [e for e in events if (e["action"], e["kind"]) == ("partition", "region")]
 names = {r["name"] for r in topology["regions"]}
-regions = {}
-for name, place, *_ in map(str.split, Path(machines).read_text().splitlines()):
+regions, places = {}, {}
+for name, place, *more in map(str.split, Path(machines).read_text().splitlines()):
+    places[name] = [place, *more]
     regions[name] = place.split("-")[0] if place.split("-")[0] in names else "central"
 far = {socket.gethostbyname(name): region for name, region in regions.items() if region != regions[host]}
+caches = [c for r in topology["regions"] for c in r["cache_nodes"] if [c["name"]] == places[host]]
+slowdowns = [e for e in events if e["action"] == "throttle" and [e["target"]] == places[host]]
 
 
 def way_to(address: str) -> str:
@@ -47,7 +52,7 @@ if alive.exists():
 else:
     subprocess.run(["ip", "route", "flush", "protocol", "99"], check=True)
     Path(out, "ways.json").write_text(json.dumps({address: way_to(address) for address in far}))
-ways, was = json.loads(Path(out, "ways.json").read_text()), None
+ways, was, held_to = json.loads(Path(out, "ways.json").read_text()), None, 0
 while True:
     now = time.time() - zero
     off = {e["target"] for e in cuts if e["time_s"] <= now < e["time_s"] + e["duration_s"]}
@@ -58,5 +63,13 @@ while True:
         subprocess.run(["ip", "-batch", "-"], input=batch, text=True, check=True)
         print(f"{time.time() - zero:.2f} cut off: {sorted(off)}", flush=True)
         was = routes
+    rate = caches[0].get("serve_bytes_per_s", 0) if caches and now > -20 else 0
+    rate *= math.prod(e["factor"] for e in slowdowns if e["time_s"] <= now < e["time_s"] + e["duration_s"])
+    if rate != held_to:
+        device = next(iter(ways.values())).split()[-1]
+        queue = f"qdisc replace dev {device} root handle 1: tbf rate {8 * rate:.0f}bit burst 200k limit 200m"
+        subprocess.run(["tc", *queue.split()], check=True)
+        print(f"{time.time() - zero:.2f} held to {rate:.0f} B/s", flush=True)
+        held_to = rate
     alive.touch()
     time.sleep(0.05)
