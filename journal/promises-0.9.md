@@ -240,3 +240,29 @@ Nobody else has read the two fixes, or the corrections to the checker.
 | The test of several files on order asks about mirrors, and not about short jobs. | Yes, for the new rule. Its counts are the same. |
 
 The fix of [5094](bugs/5094-repair-sent-copies-twice.md) was read too, and is sound. Every claim is released on every path, and an object that another repair has claimed stays in the backlog, so a drain still waits for it.
+
+## The earlier testers' scripts
+
+Earlier model testers left 403 scripts, each of which shows a bug of 0.5.0 or 0.7.0. Another model, which had written none of tess, ran them all as written at `f84c8545`, at a load of 30 to 80, and 382 passed. All but three were also run on 0.8.0, and the last lines compared.
+
+| The other 21 | Why |
+|---|---|
+| 1 | A regression: [5680, with 5681](bugs/5680-last-save-confirmed-with-one-copy.md), fixed. |
+| 1 | The known 5283. A copy that does not wait for `grid --check` passes. |
+| 5 | A mapped function returned a bare number or list. |
+| 5 | The new rules for stores: two of them, at two sites, `store init`, and new ones that count only once old ones have heard of them. |
+| 4 | `manifest-N.json` in two, `--replace-meta`, and Python jobs that wait for a pilot that traces. |
+| 2 | They fail on 0.8.0 too. One wants a resumed job's logs joined, and the other an election by four of five with no stores. |
+| 1 | The machine lacked `nft`. It passed once that was installed. |
+| 2 | They need coffea, which could not be installed, and were not run. |
+
+The 16 in rows three to six pass as copies with the edit that the changelog gives. Five more passed only because their bare results are now refused, which the comparison with 0.8.0 showed. Their copies declare the result, and pass. All these copies also pass with their triggers left out. Nobody else has read them.
+Those on upgrades start from 0.8.0. From 0.6.0, which no longer upgrades while it runs, four of the six stop in their set-up. Two of the six are about what a leader of 0.6.0 ignores, and so now prove little.
+
+The script for 3113 now stops early, since new stores confirm nothing. If its operator declares the old stores lost, and later starts their folders against the manual's word, a restore forgets a committed task and says that nothing is lost.
+That is the known 5093. In that story 0.8.0 refused the restore, on the word of the witnesses that [were deleted](log-rule.md).
+
+| Whole run, with the copies and three checkers of histories | Result |
+|---|---|
+| `3b90edd6` | One script hung in its set-up, having passed before. It was not the load: [5682](bugs/5682-sole-leader-never-confirms-its-reads.md), fixed. |
+| `07139703` | 379 pass as written and 25 as copies. Two fail, on 5283 and 5093, and coffea's two were not run. |
