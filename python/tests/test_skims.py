@@ -84,7 +84,7 @@ def test_ranges_of_other_types_get_a_common_one(tmp_path, name):
         ([np.arange(3)], "named columns"),
         ([NESTED.Jet], "named columns"),
         ([tess.Sum(3)], "named columns"),
-        ([NESTED[:3].mask[[True, False, True]]], "are None"),
+        ([ak.mask(NESTED[:3], [True, False, True])], "are None"),
         ([({"x": [1]}, {"read": 1})], "a pair must be"),
     ],
 )
