@@ -99,3 +99,16 @@ Initializing takes 8 to 11 ms in both builds (`GODEBUG=inittrace=1 tess version`
 
 The new planner cuts these nights into four to six times as many pieces for the same steps, and they end no sooner. Each piece needs a binding, a start and a commit, so this is the likeliest cause of the extra CPU.
 It is not proved. The next measurement is the new build with the old number of pieces. Even that would only come back to about 0.8.0's cost: the aim needs a cheaper step, since pilots and jobs take about 40 ms for each start of a program.
+
+## A million pilots arrived three times as slowly
+
+Nobody had run `control` at its full size on 0.9. Release 0.8.0 and `f84c8545` ran it in turn on a 32-core VM, whose host disturbed the first and last pairs.
+
+| `--pilots 1000000 --queued 10000000 --relays 1 --connections 1000 --duration 10s` | Seed 9401 | 9402 | 9403 |
+|---|---|---|---|
+| Seconds until every pilot had a job | 91, 237 | 56, 172 | 104, over 260 |
+| Commits a second | 14,800, 8,800 | 18,900, 13,900 | 12,200, not reached |
+
+A profile of the arrival had a quarter of the leader's time in Go's HTTP/2 server, which looks through all of a connection's open calls for each frame. That was an effect, and not the cause.
+Each pilot's entry derived the grid's keys afresh, which was cheap while they were HMACs, and since [signatures](granted-rights.md) costs as much as signing. So entries came in faster than they left, and piled up on the benchmark's twelve connections.
+The keys are now derived once for each state of the registry. With 300,000 pilots on a crowded machine, the arrival took 50 s before, 35 and 25 s after, and 17 s on 0.8.0, in one run each. One signature for each pilot is left.

@@ -103,6 +103,23 @@ For slow caches the verdict was one region's link, with 24% of the time against 
 **That build had a bug, so the second test must be run again.** From `2cab3c4b`, two flags of a reply were swapped: every reply of an origin counted as a heartbeat, and fetches from origins as those of others.
 It also undid [the links' fix](links-while-caches-serve.md), whose test then failed every time, at 0.25 of the link. The report's last rules for origins were fitted with that bug in place, and the replays of `1b25eaf3` in [waking cores](waking-cores.md) had it. The runs on many machines did not.
 
+### The rule that replaced the fitted one
+
+On the mended build, five planted nights (seeds 51 to 55) gave four right verdicts. The slow origin was again called the links, and now no fetch had waited at it at all: the planner had learned its rate, and ordered no more.
+So a queue is no evidence, and the rule no longer asks for one. Every byte must first leave an origin. The report therefore looks only at the time when jobs waited for links, and asks two things.
+
+| Night | Origins' best rate, over the links' | The busiest origin then, over its own best | Verdict |
+|---|---|---|---|
+| Slow origin, seeds 52, 54, 62 | 0.40, 0.50, 0.58 | 0.86, 0.89, 0.93 | origin |
+| Slow links, seeds 55, 61 | 1.07, 1.15 | 0.62, 0.50 | link |
+
+Both limits are the 0.7 that already meant a full link. A fourth slow origin did not need the rule. These figures compare with what the links *could* carry. An older unit test showed that to be wrong for one thin link beside idle ones, so the rule uses what they *did* carry.
+
+**A third blind test, with that rule, named five of five** (seeds 9931 to 9935): a link, the caches, an origin, reclaims and sites' links. The three kinds that had been confused were included on purpose, and the other two were drawn.
+The table of causes alone named that origin, so this test did not need the new rule either. Slow caches were named rightly on all four nights since the flags were mended. The machine was overloaded throughout.
+
+A model that followed the manual found that idle time between short bursts of work showed as `unrecorded` (5740). It was dropped from each period that also had work. It is now spread before and after that work.
+
 Still open: with no rate in the layout a slow origin looks like a slow link, and with one site in a region its link looks like the caches.
 
 ## Cost

@@ -200,6 +200,58 @@ These are `67c4bacf` and `1b25eaf3` on seeds that nothing was tuned on. The firs
 **The target probably got about 0.04 worse** (5341), though each change had looked neutral by itself on five to 22 seeds. Nine tenths of the work ends when it did, so it is the last jobs. We have not found which change did it.
 The gains of 0.03 to 0.07 that [the stampedes' fix](last-jobs.md) showed on its own fresh seeds hardly show on these. A dozen nights cannot resolve 0.03: the next change should be judged on forty or more, or on a steadier figure such as the twentieth-last job.
 
+## The full size on `f84c8545`
+
+This is `simulate real-night --full-size --seeds 900401 --table`, on another seed that nothing was tuned on. It took 70 minutes.
+
+4986210 jobs on 500016 slots took 46082 s, which stands for 12.8 h: **1.58 times the limit** of 29081 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.88, the last long job 0.71, bytes out of the caches 0.65, bytes over the sites' links 0.65, work over the GPUs 0.56, cold bytes out of the origins 0.41.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 20 | 1.12 | 1.13 | 1.13 | 0.00 | 0.59 | 1.01 |
+| Computing (pilots) | 15801 | 1.03 | 1.10 | 1.58 | 0.48 | 0.62 | 0.96 |
+| Uploads (pilots) | 15801 | 1.00 | 1.08 | 1.58 | 0.51 | 0.50 | 0.88 |
+| Deliveries (regions) | 16 | 1.33 | 1.48 | 1.58 | 0.10 | 0.53 | 0.94 |
+
+| Slot time | Up to the 90%, at 1.10 | In the tail |
+|---|---|---|
+| Computing | 79.5% | 0.1% |
+| Computing what was then lost | 1.7% | 0.0% |
+| Starting | 0.7% | 0.0% |
+| On disk | 0.0% | 0.0% |
+| Reading from a cache, over the site's link | 6.1% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 2.4% | 0.0% |
+| Empty: data is elsewhere, and the link has room | 0.0% | 0.0% |
+| Empty: a queued job could run here | 0.4% | 0.0% |
+| Empty: no queued job fits | 0.1% | 0.0% |
+| Empty: no job | 9.2% | 99.9% |
+| Sending outputs, beside the rest | 1.0% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t4285-j124 (unsaved, 1 cores, r14) | 1.58 | 0.00 | 0.14 | 0.00 | 0.74 | 0.04 | 0.66 | 0.00 | 0.10 | reclaimed | a fault |
+| t4285-j387 (unsaved, 1 cores, r14) | 1.54 | 0.00 | 0.14 | 0.00 | 0.74 | -0.09 | 0.75 | 0.00 | 0.10 | lost | a fault |
+| t10513-j2346 (unsaved, 4 cores, r5) | 1.48 | 0.15 | 0.14 | 0.00 | 0.59 | -0.13 | 0.73 | 0.00 | 0.05 | outrun | a fault |
+| t10513-j11 (unsaved, 4 cores, r5) | 1.44 | 0.15 | 0.09 | 0.00 | 0.58 | 0.10 | 0.51 | 0.00 | 0.05 | reclaimed | more work |
+| t10513-j619 (unsaved, 4 cores, r11) | 1.44 | 0.15 | 0.18 | 0.00 | 0.59 | 0.04 | 0.47 | 0.00 | 0.05 | lost | more work |
+| t8341-j588 (unsaved, 1 cores, r0) | 1.43 | 0.00 | 0.10 | 0.03 | 0.62 | 0.13 | 0.54 | 0.00 | 0.09 | reclaimed | a fault |
+| t4285-j516 (unsaved, 1 cores, r14) | 1.42 | 0.00 | 0.14 | 0.00 | 0.74 | -0.07 | 0.61 | 0.00 | 0.10 | reclaimed | more work |
+| t10513-j429 (unsaved, 4 cores, r5) | 1.41 | 0.15 | 0.17 | 0.00 | 0.59 | 0.03 | 0.46 | 0.00 | 0.05 | lost | more work |
+| t5242-j55 (saves, 1 cores, r7) | 1.40 | 0.00 | 0.21 | 0.02 | 0.75 | 0.05 | 0.39 | 0.00 | 0.20 | lost, stopped, lost, stopped, reclaimed | more work |
+| t10513-j2313 (unsaved, 4 cores, r9) | 1.40 | 0.15 | 0.18 | 0.00 | 0.55 | 0.00 | 0.51 | 0.00 | 0.05 | lost | a fault |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 3550305 | 0.000 s | 0.000 s |
+| First block: from a binding until its program computes | 8136160 | 16.160 s | 1332.066 s |
+| Commit: from a program's end until its output is committed | 4986210 | 2.309 s | 13.852 s |
+
+**The links ended at 1.13, and a dozen jobs made the other 0.45.** Nine of the last ten could not save, took seven to twelve times their task's usual work, and so had been put on machines that could be taken back.
+
 ## The questions for many machines, written before the runs
 
 One machine replays about 1,100 slots, and only saturated. The model is the only thing that has run `real-night` at a size where its links, and not a few jobs, set the finish.
