@@ -170,8 +170,8 @@ func (rt *returner) discard(ctx context.Context, report *api.Report) {
 func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.Stored, _ error) {
 	read := &progress{headway: &rt.headway}
 	read.left.Store(2 * report.GetParked().GetSize())
-	for {
-		narrowed, done, err := rt.awaitTurn(ctx, report.GetParked().GetSize())
+	for failures := 0; ; failures++ {
+		narrowed, done, err := rt.awaitTurn(ctx, report.GetParked().GetSize(), failures)
 		if err != nil {
 			return nil, err
 		}
