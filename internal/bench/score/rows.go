@@ -31,7 +31,6 @@ func Rows() []Row {
 	rows := []Row{
 		{"real-full", "real-night", generate.Options{Full: true}, 1.2, nil},
 		{"real-8k", "real-night", large, 1.2, all},
-		{"real-4k", "real-night", generate.Options{Full: true, Scale: 4}, 0, nil},
 		{"heavy-8k", "heavy-night", large, 1.15, all},
 		{"long-jobs", "long-jobs", generate.Options{}, 0, quick},
 		{"third-night", "heavy-night", generate.Options{Days: 3}, 1.28, quick},

@@ -89,6 +89,13 @@ func (a *attempt) forgoesSaves() bool {
 	return a.racer && a.job.Checkpoints && !a.job.imaged
 }
 
+// behindImage reports whether a racer began afresh beside an attempt whose image can still be resumed at its site.
+func (r referee) behindImage(racer, rival *attempt) bool {
+	u, site := racer.job, rival.pilot.Site
+	return racer.racer && u.imaged && !u.Divisible() && racer.from == 0 && !rival.racer && max(rival.from, rival.stored) > 0 &&
+		slices.ContainsFunc(r.Pilots, func(p scenario.Pilot) bool { return p.Site == site && r.pilots[p.Name].id != 0 })
+}
+
 // ends takes the end of a, and reports whether that decides what becomes of its unit: it has finished first, or no other can go on without it.
 func (r referee) ends(a *attempt, finished bool) bool {
 	u := a.job
@@ -97,7 +104,7 @@ func (r referee) ends(a *attempt, finished bool) bool {
 		return false
 	}
 	u.live = slices.Delete(u.live, i, i+1)
-	if !finished && slices.ContainsFunc(u.live, func(other *attempt) bool { return !other.forgoesSaves() }) {
+	if !finished && slices.ContainsFunc(u.live, func(other *attempt) bool { return !other.forgoesSaves() && !r.behindImage(other, a) }) {
 		return false
 	}
 	for _, loser := range u.live {

@@ -79,14 +79,34 @@ func (a *attempt) race(older *attempt) {
 // Otherwise it leaves, and the job resumes as an ordinary attempt: from the racer's save if that is shown to be ahead, and else from a's, to be raced again from the other.
 func (r races) stopDependant(a *attempt) {
 	switch racer := a.rival; {
-	case racer == nil || racer.id.Attempt < a.id.Attempt || !r.wouldSave(racer):
+	case racer == nil || racer.id.Attempt < a.id.Attempt:
+	case !r.wouldSave(racer):
+		if r.behindImage(racer, a) {
+			r.abort(racer, api.Cause_CAUSE_OUTRUN, leftWithRival)
+		}
 	case !racer.outlasted && r.shelters(racer, a):
 	case racer.outlasted, racer.leads(a) && (racer.usage.GetNextStep() > a.usage.GetNextStep() || !r.resumedFork(racer)):
 		r.displace(racer)
 		racer.outlasted = true
 	default:
-		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, which resumes from its last save")
+		r.abort(racer, api.Cause_CAUSE_OUTRUN, leftWithRival)
 	}
+}
+
+const leftWithRival = "it left the race with the attempt that it raced, which resumes from its last save"
+
+// behindImage reports whether a racer began afresh beside an attempt whose image can still be resumed at its site.
+// A site that has gone down has been silent as a whole by when the first of its leases runs out.
+func (r races) behindImage(racer, rival *attempt) bool {
+	if !rival.task.AutoSave || rival.usage.GetSavedS() == 0 || racer.usage.GetResumedS() > 0 || rival.sentAway > 0 {
+		return false
+	}
+	for _, p := range rival.pilot.site.pilots {
+		if !p.expired && p.hungUp == 0 && r.now-p.heard < r.lease()/2 {
+			return true
+		}
+	}
+	return false
 }
 
 // shelters reports whether a racer of long steps is on a steady machine, and not behind its rival. Stopping it could lose hours, and its saves count by their steps.

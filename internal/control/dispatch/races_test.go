@@ -18,6 +18,7 @@ type straggler struct {
 	slow  *pilot
 	first *api.Binding
 	task  uint64
+	saved uint32 // steps
 	// fallSilent ends the requests by which its pilot keeps its lease, whatever else the test is doing.
 	fallSilent func()
 }
@@ -31,8 +32,13 @@ func straggleIn(g *grid, steps uint32) straggler {
 }
 
 func straggleAs(g *grid, steps uint32, first func(straggler) *api.Binding) straggler {
-	s := straggler{grid: g, slow: g.pilot("slow")}
-	spec := &api.TaskSpec{Program: &api.Program{Command: []string{"true"}, Slices: steps}, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}}}
+	return straggleWith(g, &api.Program{Slices: steps}, first)
+}
+
+func straggleWith(g *grid, program *api.Program, first func(straggler) *api.Binding) straggler {
+	program.Command = []string{"true"}
+	s := straggler{grid: g, slow: g.pilot("slow"), saved: min(program.Slices, 1)}
+	spec := &api.TaskSpec{Program: program, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}}}
 	s.task = g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
 		Info: &queue.Info{User: "ada", Spec: spec, Span: 30, Total: 30}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
 	}}}).ID
@@ -67,8 +73,8 @@ func straggleAs(g *grid, steps uint32, first func(straggler) *api.Binding) strag
 
 func (s straggler) hanging() *api.SyncRequest {
 	req := holding(s.first)
-	req.Held[0].TrimmedTo = 2                                                        // if it is asked, it can give up nothing
-	req.Held[0].Usage = &api.Usage{NextStep: 1, Saves: 1, SavedS: 0.05, WallS: 1000} // it never waits for input
+	req.Held[0].TrimmedTo = 2                                                              // if it is asked, it can give up nothing
+	req.Held[0].Usage = &api.Usage{NextStep: s.saved, Saves: 1, SavedS: 0.05, WallS: 1000} // it never waits for input
 	return req
 }
 
@@ -197,4 +203,23 @@ func TestARacerOfLongStepsGoesOnAloneOnASteadyMachine(t *testing.T) {
 	fast.until("the first has ended", req, func(*api.SyncResponse) bool { return !s.runs()[0].Live() })
 	fast.succeed(b, "a", "b")
 	s.expectCommitted(s.task, b.Id.Attempt)
+}
+
+func TestARacerThatBeganAfreshGoesOnAloneOnlyIfItsRivalsSiteHasGone(t *testing.T) {
+	for name, siteLives := range map[string]bool{"its site lives": true, "its site has gone": false} {
+		t.Run(name, func(t *testing.T) {
+			s := straggleWith(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), &api.Program{AutoSave: true}, func(s straggler) *api.Binding { return s.slow.take() })
+			fast := s.pilotAt("s1", "fast")
+			b, neighbour := fast.take(), s.pilot("neighbour")
+			s.fallSilent()
+			for s.runs()[0].Live() {
+				if fast.sync(holding(b)); siteLives {
+					neighbour.sync(nil)
+				}
+			}
+			if runs := s.runs(); b.Race == nil || runs[1].Live() == siteLives || runs[0].Attempt.Outlived == siteLives {
+				t.Fatal(runs)
+			}
+		})
+	}
 }

@@ -62,6 +62,8 @@ func (s *Scheduler) RemovePilot(id uint64) {
 func (s *Scheduler) Reclaimed(site string) {
 	if reclaims := s.state.Sites[site]; reclaims != nil {
 		reclaims.Lose()
+	} else {
+		s.state.WaryUntil = s.state.Now + s.state.Config.HalfLife
 	}
 }
 

@@ -30,6 +30,10 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 			}
 			return !v.Racing()
 		})
+		g.Racing = 0
+		for _, v := range s.races.racers {
+			g.Racing += v.Job.Need.Cores
+		}
 		s.races.exposed = slices.DeleteFunc(s.races.exposed, func(v *state.Run) bool {
 			v.Exposed = s.steward.Exposed(v)
 			return !v.Exposed
@@ -109,6 +113,9 @@ func (s *Scheduler) race(v *state.Run, rival func(AttemptID) (Job, bool)) []Race
 	})
 	if p == nil {
 		return nil
+	}
+	if g.Racing += j.Need.Cores; j.Image != "" && j.Image != p.Machine.Class { // it starts afresh
+		j.Image, j.Done = "", 0
 	}
 	v.RaceAfter = g.Now + max(racing.LeastGainLeases*g.Config.Lease, (g.Now-v.Started)/8)
 	s.steward.Started(v, j, p)

@@ -121,6 +121,9 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 	if j.InTask == 0 {
 		s.state.Rewindow(j.Task)
 	}
+	if p := j.Reserved; p != nil && !s.state.MakesRoom(p, j) { // its jobs have proved longer
+		s.state.Unreserve(j)
+	}
 	s.state.TakeTurn(j)
 	s.state.Refeed(j)
 	s.state.Forgive(j)

@@ -227,6 +227,13 @@ func (m *Model) Outlasts(t *Task, j Job, lasted, chance float64) float64 {
 	return plausible(t.size(j) * timeOf(t.curve.outlasted(binOf(plausible(lasted)/t.size(j)), chance)))
 }
 
+// Chance returns how likely a job is to outlast a length, given that it has lasted so long.
+func (m *Model) Chance(t *Task, j Job, lasted, length float64) float64 {
+	m.update(t, j)
+	log := func(seconds float64) float64 { return t.curve.log(binOf(plausible(seconds) / t.size(j))) }
+	return math.Exp(min(log(length)-log(lasted), 0))
+}
+
 // Usual returns the median length of t's finished jobs, if they were like j, and the deviation of their logarithms as the
 // lower half has it. Unlike the curve, neither is moved by jobs that hang. If none has finished, it is what other tasks suggest.
 func (t *Task) Usual(j Job) (median, deviation float64) {

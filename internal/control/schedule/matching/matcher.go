@@ -187,7 +187,7 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	}
 	l := first.Spots[r.Index].Lane
 	l.Starved = cmp.Or(l.Starved, m.Now)
-	if !m.reserves(first, t, m.Now-l.Starved) || followsItsLike(first, p) {
+	if first.Overtaken = l.Starved; !m.reserves(first, t, m.Now-l.Starved) || followsItsLike(first, p) || !m.MakesRoom(p, first) {
 		return b.First(q)
 	}
 	m.Reserve(p, first)
@@ -199,7 +199,7 @@ func (m *Matcher) reserves(j *state.Job, t state.Tier, starved float64) bool {
 	if m.Planned() && t >= state.SurplusTier {
 		return false
 	}
-	return starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge())
+	return starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge() || m.InPeril(j))
 }
 
 // followsItsLike reports whether p runs only jobs of j's task, of which any would leave room for j. Then j gains nothing if the rest of p stands idle.

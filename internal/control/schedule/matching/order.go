@@ -71,7 +71,7 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		return state.SurplusTier, state.Never
 	}
 	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
-	if j.Express && !j.Outranked() || j.Interrupted() && !m.readySooner(j, r, regret) || j.Merge() {
+	if j.Express && !j.Outranked() || j.Interrupted() && !m.readySooner(j, r, regret) || j.Merge() || j.Preempted > 0 && m.InPeril(j) {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}
 	switch firmness, off := m.putsOff(j, r, regret); {
@@ -83,7 +83,7 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		return state.TurnTier, 0
 	case pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
 		return state.TurnTier, coarse(m.early(j, pressure))
-	case scout(j):
+	case j.Scout():
 		return state.TurnTier, coarse(min(j.Task.Turn, m.Weights.Ending))
 	case j.Task.Soon(), m.InTurn(j.Task) && regret > -m.Weights.Yield:
 		return state.TurnTier, coarse(j.Task.Turn)
@@ -99,27 +99,23 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	return t, rankAmongOwn(j, regret)
 }
 
-// early is the turn of a job that could end the night. It is the sooner the less time the job can spare.
+// early is the turn of a job that could end the night. It is the sooner the less time the job can spare, and the greater its peril.
 // In a short queue all long jobs could, and a length may be a mere estimate, so it is no help to a user who holds much of the grid,
 // unless the task has shown that its jobs are long.
 func (m *Matcher) early(j *state.Job, pressure float64) float64 {
 	const few = 8 // cores, which anybody may hold
-	held := 2 * float64(j.Task.Owner.Cores()) / (m.Capacity + few)
-	if j.Task.RunTimes.Finished > 0 && float64(j.Length) > m.Remaining()/4 {
+	t, long := j.Task, m.Remaining()/4
+	held := 2 * float64(t.Owner.Cores()) / (m.Capacity + few)
+	if t.RunTimes.Finished > 0 && float64(j.Length) > long || t.LongestRun > long && m.InPeril(j) {
 		held = 0
 	}
-	return (min(j.Task.Turn, m.Weights.Ending) + m.Weights.Turn*held*held*held) * math.Pow(m.Weights.Critical/pressure, 4)
+	turn := min(t.Turn, m.Weights.Ending, m.Weights.Risk/float64(j.Peril+1e-9))
+	return (turn + m.Weights.Turn*held*held*held) * math.Pow(m.Weights.Critical/pressure, 4)
 }
 
 // rankAmongOwn orders a user's jobs on a board that goes by fair share. One step of priority outweighs all else.
 func rankAmongOwn(j *state.Job, regret float64) float64 {
 	return coarse(math.Log(j.TaskWork())/2-2*math.Asinh(regret)) - 1000*float64(j.Task.Priority)
-}
-
-// scout reports whether j is one of the four of its task that run early, to show how long the others take.
-func scout(j *state.Job) bool {
-	t := j.Task
-	return t.RunTimes.Finished == 0 && !t.Small() && j.Share == 1 && j.ID.Job%(t.Jobs/4+1) == 0
 }
 
 // coarse rounds x to a few digits, so that a rank does not change with every sweep.

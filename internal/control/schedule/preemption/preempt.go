@@ -19,19 +19,13 @@ type Preempter struct {
 // New returns a preempter that makes room for the jobs that a matcher has posted.
 func New(m *matching.Matcher) *Preempter { return &Preempter{Grid: m.Grid, matcher: m} }
 
-// mayLeave reports whether v could save and leave for little. One that streams would have to win its share of the link again.
-func mayLeave(v *state.Run) bool {
-	j := v.Job
-	return v.Movable && !j.Express && j.Streamed == nil
-}
-
 // worst is how long v may have left.
 func (p *Preempter) worst(v *state.Run) float64 { return p.Ahead(v, p.Weights.Risk) }
 
 // roomOn returns the runs, least urgent first, whose leaving would let j start on pl, if there are such.
 func (p *Preempter) roomOn(pl *state.Pilot, j *state.Job, givesWay func(*state.Run) bool) (leaving []*state.Run) {
 	for _, v := range pl.Runs {
-		if mayLeave(v) && givesWay(v) {
+		if p.MayLeave(v) && givesWay(v) {
 			leaving = append(leaving, v)
 		}
 	}
@@ -90,7 +84,7 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 		}
 	case pl.Reserved != nil:
 		return pl.Reserved, p.MakeRoom(pl)
-	case mayLeave(v):
+	case p.MayLeave(v):
 		successor = p.matcher.MostUrgent(pl)
 		if successor == nil || float64(successor.Urgency) < p.Weights.Preempt*max(p.Remaining(), r.Queued()) {
 			return nil, nil

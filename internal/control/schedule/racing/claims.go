@@ -2,10 +2,10 @@ package racing
 
 import "example.org/tess/internal/control/schedule/state"
 
-// Most racers take only slots that nothing else wants. On a busy grid there are none until the night ends, which is too late for two kinds of run.
+// Most racers take only slots that nothing else wants. On a busy grid there are none until the night ends, which is too late for three kinds of run.
 // Those claim the next slot that comes free, and keep it.
 //
-// One is stranded on a slow machine with no way to save. The other has resumed after a reclaim ended its race. That leaves two saves,
+// One is insured (insurance.go), and one is stranded on a slow machine with no way to save. The last has resumed after a reclaim ended its race. That leaves two saves,
 // and nothing shows which is further on, so the race is taken up again from the other. It needs no better machine.
 
 // forkLead is by how many seconds that other save may be ahead of v.
@@ -37,12 +37,13 @@ func (s *Steward) stranded(v *state.Run, p state.Prospect) bool {
 // Hopeless reports whether a racer has landed on a slow machine itself, and should make way for one that would beat both attempts.
 func (s *Steward) Hopeless(racer *state.Run) bool {
 	lost := func(v *state.Run) bool { return v.Index > 0 && s.stranded(v, s.prospect(v).Sound()) }
-	return s.Slow(racer.Pilot) && lost(racer) && lost(racer.Rival) && s.HasBetter(racer.Job, racer.Pilot)
+	const sick = 0.7 // on a machine that is only slow, what it has done is worth more than the forecast of what is left
+	return s.Speed(racer.Pilot) < sick && lost(racer) && lost(racer.Rival) && s.HasBetter(racer.Job, racer.Pilot)
 }
 
 // Claims reports whether v's racer should have the next slot that suits it.
 func (s *Steward) Claims(v *state.Run) bool {
-	return v.Index > 0 && v.Rival == nil && (s.forkAtStake(v) || s.stranded(v, s.prospect(v)))
+	return v.Index > 0 && v.Rival == nil && (s.forkAtStake(v) || s.fragile(v) || s.stranded(v, s.prospect(v)))
 }
 
 // MayClaim reports whether such a slot has just come free.
@@ -53,16 +54,27 @@ func (s *Steward) MayClaim(v *state.Run) bool {
 // loggedLeases is by when a run is in the log, which a race needs.
 const loggedLeases = 0.1
 
-// freedFor returns a pilot that has room for j, which is to race v, and has yet to be matched.
+// freedFor returns a pilot that suits v's claim, and has just made room for j, which is to race v.
 func (s *Steward) freedFor(v *state.Run, j *state.Job) *state.Pilot {
-	home, fork := v.Pilot.Shape.Region, s.forkAtStake(v)
+	switch {
+	case s.forkAtStake(v):
+		return s.freed(v, j, func(p *state.Pilot) bool { return p.Shape.Region == v.Pilot.Shape.Region })
+	case s.fragile(v) && !s.stranded(v, s.prospect(v)):
+		return s.insurer(v, j)
+	}
+	return s.freed(v, j, func(p *state.Pilot) bool {
+		return p.Machine.Host != v.Pilot.Machine.Host && s.Speed(p) > state.Alike*s.Fast(j, v.Pilot)
+	})
+}
+
+// freed returns a pilot that passes a test, has room for j beside v's inputs, and has yet to be matched.
+func (s *Steward) freed(v *state.Run, j *state.Job, suits func(*state.Pilot) bool) *state.Pilot {
 	for _, r := range s.Regions {
-		if len(r.Fresh) == 0 || r != home && (fork || r.Tight() || lacking(j, r, v.Step) > 0) {
+		if len(r.Fresh) == 0 || r != v.Pilot.Shape.Region && (r.Tight() || lacking(j, r, v.Step) > 0) {
 			continue
 		}
 		for _, p := range r.Fresh {
-			if !p.Gone && p.Reserved == nil && j.Class.Fits(p.Shape) && s.mayStart(j, p) &&
-				(fork || p.Machine.Host != v.Pilot.Machine.Host && s.Speed(p) > state.Alike*s.Fast(j, v.Pilot)) {
+			if !p.Gone && p.Reserved == nil && j.Class.Fits(p.Shape) && s.mayStart(j, p) && suits(p) {
 				return p
 			}
 		}

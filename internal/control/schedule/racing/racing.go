@@ -63,7 +63,7 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 		return Move
 	case late && races && s.hostFor(v, j, p, p.Again) != nil:
 		return Race
-	case races && s.stranded(v, p):
+	case races && (s.stranded(v, p) || s.fragile(v)):
 		return Claim
 	}
 	return None
@@ -107,7 +107,9 @@ func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 	if p := s.forkHost(v, j); p != nil {
 		return p
 	}
-	if atRisk(v) && (!v.Job.Saves || s.Exposed(v)) {
+	if s.fragile(v) { // which an idle machine at its own site would not help
+		return s.freedFor(v, j)
+	} else if atRisk(v) && (!v.Job.Saves || s.Exposed(v)) {
 		if p := s.steadyHost(v, *j); p != nil {
 			return p
 		}

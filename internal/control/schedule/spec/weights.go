@@ -17,6 +17,7 @@ type Weights struct {
 	Hunger     float64 // the gain that a region with no work adds to any copy
 	Late       float64 // how much more a job counts, for the part of the time that is left which it needs
 	Hurry      float64 // and how much more, by the square of that part, where its inputs are to go in any case
+	Peril      float64 // and how much more, for its chance of ending the night, while links are the limit
 	Impatience float64 // the part of the usual toll that any link gains by a job which is ready nowhere and would end the night
 	Turns      float64 // a link takes another's place at a busy source if its file is worth this many times more
 	Overdue    float64 // the wait after which a job's inputs are fetched whatever they are worth
@@ -61,7 +62,7 @@ type Weights struct {
 func DefaultWeights() Weights {
 	return Weights{
 		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2,
-		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 10, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
+		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 10, Peril: 600, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Risk: 0.005, Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3,
 		Turn: 24, Bytes: 0.6, Past: 0.02, Ending: 1, Starve: 0.4,

@@ -17,6 +17,7 @@ type haste struct {
 	slack   float64
 	nearest float64 // its least distance, if it has no home
 	scale   float64
+	peril   float64 // how many times more it counts for that
 }
 
 // While links are the limit, a job that is ready nowhere counts so many times less in any region but the nearest,
@@ -29,7 +30,7 @@ const (
 func (p *Stager) hasteOf(j *state.Job, f *state.File) haste {
 	h := haste{job: j, scale: 1}
 	if pressure := p.Pressure(j); !j.Outranked() {
-		h.hurry = p.Weights.Hurry * pressure * pressure
+		h.hurry, h.peril = p.Weights.Hurry*pressure*pressure, p.peril(j)
 	}
 	if j.Home == nil {
 		h.slack = p.slack(j)
@@ -39,6 +40,17 @@ func (p *Stager) hasteOf(j *state.Job, f *state.File) haste {
 		}
 	}
 	return h
+}
+
+// peril is how many times more j's bytes count, since it may end the night. Only links that are the limit keep such jobs waiting,
+// and elsewhere the plan's order is worth more. A scout counts for the jobs that it will warn of.
+func (p *Stager) peril(j *state.Job) float64 {
+	const scouted = 10
+	chance := float64(j.Peril)
+	if j.Home == nil && j.Task.Begun < 4 && j.Scout() {
+		chance = min(scouted*chance, 1)
+	}
+	return p.Weights.Peril * chance * p.Plan.LinkBound * p.Plan.LinkBound
 }
 
 // firstCopy turns the plan's gain into that of completing a job in r, if it is ready nowhere.
@@ -56,13 +68,13 @@ func (p *Stager) firstCopy(h haste, r *state.Region, gain, hunger float64) float
 	default:
 		gain, near = gain/(1+notNearest*p.Plan.LinkBound), math.Pow(h.nearest/d, p.Weights.Near)
 	}
-	return (gain*h.scale + hunger + p.impatience(j)) * near
+	return (gain*h.scale*(1+h.peril) + hunger + p.impatience(j)) * near
 }
 
 // secondCopy does the same for a job that has a home.
 func (p *Stager) secondCopy(h haste, r *state.Region, gain float64) float64 {
 	planned := min(gain/p.Plan.Toll(h.job.Group, r.Index), 1)
-	return gain * (1 + planned*planned*h.hurry)
+	return gain * (1 + planned*planned*h.hurry) * (1 + planned*planned*h.peril)
 }
 
 // unraced is 1, unless another region has got further with a second copy for j, and gains about as much by it. Only one of them could run it.

@@ -43,6 +43,9 @@ type Grid struct {
 	Running []*Run  // that have their cores, on pilots that take work
 	memory  float64 // of pilots that take work
 	Cores   int     // of the same
+	Racing  int     // about how many of those racers hold
+	// WaryUntil is how long the last loss of a steady machine is remembered.
+	WaryUntil float64
 
 	Forecast forecast.Model
 	Speeds   Speeds

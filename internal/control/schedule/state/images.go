@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -16,6 +17,7 @@ const classGoneLeases = 10
 type machineClass struct {
 	pilots  int
 	emptied float64
+	site    string // of them all, unless it has had several
 }
 
 // CountClass counts a pilot that joins, or with a sign of -1 leaves.
@@ -26,7 +28,13 @@ func (s *Grid) CountClass(p *Pilot, sign int) {
 	} else if r.classes == nil {
 		r.classes = map[string]machineClass{}
 	}
-	r.classes[class] = machineClass{r.classes[class].pilots + sign, s.Now}
+	c := r.classes[class]
+	if c.pilots == 0 {
+		c.site = p.Machine.Site
+	} else if c.site != p.Machine.Site {
+		c.site = ""
+	}
+	r.classes[class] = machineClass{c.pilots + sign, s.Now, c.site}
 	if r.classes[class].pilots == 0 {
 		for name, c := range r.classes {
 			if c.pilots == 0 && s.Now-c.emptied > classGoneLeases*s.Config.Lease {
@@ -34,6 +42,19 @@ func (s *Grid) CountClass(p *Pilot, sign int) {
 			}
 		}
 	}
+}
+
+// OnlyAtOneSite reports whether the machines of a class would all go down together.
+func (s *Grid) OnlyAtOneSite(class string) bool {
+	sites := 0
+	for _, r := range s.Regions {
+		if c := r.classes[class]; c.pilots > 0 && c.site == "" {
+			return false
+		} else if c.pilots > 0 {
+			sites++
+		}
+	}
+	return sites == 1
 }
 
 // MayResume reports whether r has, or has just had, a machine on which j could go on from its image. Any will do if it has none.
@@ -53,7 +74,7 @@ func (s *Grid) OutOfDate(j *Job) bool {
 // UpdateImage is for a job that no sum counts just now. The caller estimates it again.
 func (s *Grid) UpdateImage(j *Job) {
 	if s.givesUpImage(j) {
-		j.Image, j.Done = "", 0
+		j.Image, j.Done, j.AtLeast = "", 0, max(j.AtLeast, float32(j.Done))
 	}
 	j.Saves = j.Saves || j.Task.imaged() && j.Earlier == 0
 }
@@ -67,7 +88,20 @@ func (s *Grid) ImageWait(j *Job) float64 {
 		return 0
 	}
 	atStake := cmp.Or(j.Done, float64(j.Length)*j.LongestStep()/2) // after its first step, only whole steps are known
-	return max(j.Entered+atStake-s.Now, 0)
+	return max(j.Entered+atStake-s.lostToClass(j)-s.Now, 0)
+}
+
+// lostToClass is how much longer j would take at the one site that can resume its image than on the fast machines of that region.
+func (s *Grid) lostToClass(j *Job) float64 {
+	if j.Resume == nil || !s.InPeril(j) || !s.OnlyAtOneSite(j.Image) {
+		return 0
+	}
+	site := s.Speeds.sites[j.Resume.classes[j.Image].site]
+	if site == nil {
+		return 0
+	}
+	all := s.Speeds.all.Common(0)
+	return max(float64(j.Length)*(math.Exp(all-site.Common(all))-1/(1+j.Resume.fast)), 0) / 2 // since neither speed is sure
 }
 
 func (t *Task) imaged() bool { return t.Saving.Images && !t.Saving.ByStep }

@@ -65,10 +65,11 @@ type Job struct {
 	Length   float32      // the part of that which is left to this unit
 	Feared   float32      // what it has left with one chance in ten
 	Urgency  float32      // the time that it needs before the queue's end
+	Peril    float32      // see peril.go
 	Done     float64      // run time that its save covers, beyond whole steps
 	size     float32      // that it counts for in turns
 	Lost     float32      // run time that interruptions have cost it in all, if it cannot save
-	AtLeast  float32      // the longest of those runs
+	AtLeast  float32      // the longest of those runs, or what an image that it gave up had covered
 	Fork     float32      // as in spec.Job, until it is raced
 	ForkStep uint32
 
@@ -92,6 +93,7 @@ type Job struct {
 	Waiting          bool
 	Cautious         float64 // since when it has been ready for a machine that is never reclaimed
 	Choosy           float64 // since when it has refused a slow one
+	Overtaken        float64 // since when narrower jobs had gone before it, when a pilot was last asked to make room
 	Entered          float64
 	Spots            []Spot // by region
 	Reserved         *Pilot // which is making room for it

@@ -50,7 +50,7 @@ func (s *Grid) Fear(j *Job) {
 	had, length := max(j.Done, float64(j.AtLeast)), float64(j.Length)
 	most := max(1.5*s.longest, 2.5*length) // a grid whose jobs are all short fears nothing
 	feared := func(chance float64) float64 { return min(max(s.Beyond(j, had, chance)+had-j.Done, length), most) }
-	if j.Feared = float32(feared(0.1)); j.Divisible() { // one step shows that it is long, and the rest can run side by side
+	if j.Feared, j.Peril = float32(feared(0.1)), float32(s.peril(j, had)); j.Divisible() { // one step shows that it is long, and the rest can run side by side
 		j.Urgency = j.Feared * min(2/float32(j.End-j.Next), 1)
 		return
 	}
@@ -154,10 +154,9 @@ func (v *Run) Ends() { v.Job.Task.RunTimes.Drop(&v.sample) }
 func (s *Grid) length(v *Run, chance float64) float64 {
 	shown, share := s.shown(v), float64(v.Job.Share)
 	had := v.Job.Done + (shown.Seconds-v.Job.Done)*s.Speed(v.Pilot)
-	switch {
-	case shown.Stage == forecast.Heading:
+	if shown.Stage == forecast.Heading {
 		return forecast.Extend(had, shown.Part*share, s.Whole(v.Job)*share)
-	case chance == 0.5:
+	} else if had = max(had, float64(v.Job.AtLeast)); chance == 0.5 {
 		return had + s.expected(v.Job, had)
 	}
 	return had + max(s.Beyond(v.Job, had, chance), s.expected(v.Job, had))

@@ -5,6 +5,7 @@ import "example.org/tess/internal/control/schedule/balance"
 // A region is the pilots and caches behind one link.
 type Region struct {
 	fast       float64 // see Fast
+	best       float64 // the same for one busy core in ten
 	Name       string
 	Index      int
 	Caches     []*Cache

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -112,6 +113,9 @@ func (r *Region) noteSpeed(speed float64) {
 	if r.fast -= step / 4; speed > 1+r.fast {
 		r.fast += step
 	}
+	if r.best -= step / 10; speed > 1+r.best {
+		r.best += step
+	}
 }
 
 // Moves notes that j has been asked to leave for a faster machine.
@@ -131,7 +135,9 @@ func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
 		return false
 	}
 	speed, fast := s.Speed(p), s.Fast(j, p)
-	if speed > Alike*fast || !s.Slow(p) && !j.moved() {
+	if s.holdsOut(j, speed, 1+p.Shape.Region.best) {
+		return true
+	} else if speed > Alike*fast || !s.Slow(p) && !j.moved() || j.Image != "" && s.Now-j.Entered > j.Done/4 { // or it would wait until it gave its image up
 		return false
 	}
 	length, moved := float64(j.Length), j.moved()
@@ -141,10 +147,20 @@ func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
 	if length/speed < s.Weights.Straggler*s.Remaining() && !moved {
 		return false
 	}
-	if j.Choosy == 0 {
-		j.Choosy = s.Now
-	}
-	return s.Now-j.Choosy < length*(1/speed-1/fast)/2 && s.HasBetter(j, p)
+	return s.mayWait(j, length*(1/speed-1/fast)/2) && s.HasBetter(j, p)
+}
+
+// holdsOut reports whether j, which may never be able to leave the site that it starts at, waits a little for one of the best machines.
+func (s *Grid) holdsOut(j *Job, speed, best float64) bool {
+	feared := float64(j.Feared)
+	return speed < Alike*best && j.Image == "" && s.InPeril(j) && feared/speed > s.Weights.Critical*s.Remaining() &&
+		s.mayWait(j, min(feared, s.Remaining())*(1/speed-1/best)/8)
+}
+
+// mayWait reports whether j has been refusing machines for less than so long.
+func (s *Grid) mayWait(j *Job, seconds float64) bool {
+	j.Choosy = cmp.Or(j.Choosy, s.Now)
+	return s.Now-j.Choosy < seconds
 }
 
 // Alike is the ratio within which speeds cannot be told apart.

@@ -1,0 +1,43 @@
+package racing
+
+import "example.org/tess/internal/control/schedule/state"
+
+// A job that cannot save, or whose image resumes only at its own site, starts again from nothing if that site goes down. Late in a long job
+// that ends the night, and so does a slow machine that runs nothing else to be judged by. Such jobs are few. So each that has proved long
+// is insured: a racer starts afresh at another site, while there is still time for it, and keeps its slot.
+//
+// The racer is behind, and goes on alone only if what its rival had done is lost. The dispatcher sees to that.
+// Reclaimable machines need none: an image outlives them, and exposed.go has the other jobs. journal/what-is-left-of-the-night.md has the trials.
+
+const (
+	// A job is insured from when it has run for insuredFrom of the time that is left. After insuredUntil a new attempt would be too late.
+	insuredFrom, insuredUntil = 0.3, 0.8
+	// insuredChance is how likely it must be to last until then.
+	insuredChance = 0.4
+	// mostRacing is the part of the grid's cores that racers may hold before no more jobs are insured.
+	mostRacing = 1.0 / 16
+)
+
+// fragile reports whether v should be insured. None is on a grid that has lost no steady machine lately.
+func (s *Steward) fragile(v *state.Run) bool {
+	j, left := v.Job, s.Remaining()
+	ran := j.Done + s.Now - v.Started - v.Stalled
+	had := max(ran, float64(j.AtLeast))
+	if had < max(insuredFrom*left, LeastGainLeases*s.Config.Lease) || ran > insuredUntil*left || left < state.Outsize*s.Length || s.Now >= s.WaryUntil {
+		return false
+	}
+	tied := !j.Saves || j.Task.Saving.Images && s.OnlyAtOneSite(v.Pilot.Machine.Class)
+	return tied && j.All <= 1 && j.Streamed == nil && j.Need.GPUs == 0 && !v.Pilot.Machine.Reclaimable &&
+		float64(s.Racing) < mostRacing*float64(s.Cores) && had+s.Beyond(j, had, insuredChance) > insuredUntil*left
+}
+
+// insurer returns a steady pilot at another site, which has just made room for j to start afresh beside v. At first only a fast one will do.
+// It is in v's region if there is an image, since a racer loads that before it can refuse it.
+func (s *Steward) insurer(v *state.Run, j *state.Job) *state.Pilot {
+	afresh, pressed := *j, s.Now-v.Started > 1.5*insuredFrom*s.Remaining()
+	afresh.Image, afresh.Need.Life = "", state.Steady
+	return s.freed(v, &afresh, func(p *state.Pilot) bool {
+		return p.Machine.Site != v.Pilot.Machine.Site && (j.Image == "" || p.Shape.Region == v.Pilot.Shape.Region) &&
+			(s.Speed(p) > state.Alike*s.Fast(&afresh, p) || pressed && !s.Slow(p))
+	})
+}
