@@ -95,14 +95,15 @@ func (r races) stopDependant(a *attempt) {
 
 const leftWithRival = "it left the race with the attempt that it raced, which resumes from its last save"
 
-// behindImage reports whether a racer began afresh beside an attempt whose image can still be resumed at its site.
-// A site that has gone down has been silent as a whole by when the first of its leases runs out.
+// behindImage reports whether a racer began afresh, and has done less than its rival's image, which can still be resumed at that one's site.
+// A site that has gone down has been silent as a whole by when the first of its leases runs out. With notice, its pilots take no more work.
 func (r races) behindImage(racer, rival *attempt) bool {
-	if !rival.task.AutoSave || rival.usage.GetSavedS() == 0 || racer.usage.GetResumedS() > 0 || rival.sentAway > 0 {
+	behind := racer.phase != api.Held_PHASE_UPLOADING && usage(racer.usage).Computed < rival.usage.GetSavedS()
+	if !rival.task.AutoSave || !behind || racer.usage.GetResumedS() > 0 || rival.sentAway > 0 {
 		return false
 	}
 	for _, p := range rival.pilot.site.pilots {
-		if !p.expired && p.hungUp == 0 && r.now-p.heard < r.lease()/2 {
+		if p.enrolled && !p.request.GetLeaving() && p.hungUp == 0 && r.now-p.heard < r.lease()/2 {
 			return true
 		}
 	}

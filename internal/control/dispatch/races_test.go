@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -218,6 +219,35 @@ func TestARacerThatBeganAfreshGoesOnAloneOnlyIfItsRivalsSiteHasGone(t *testing.T
 				}
 			}
 			if runs := s.runs(); b.Race == nil || runs[1].Live() == siteLives || runs[0].Attempt.Outlived == siteLives {
+				t.Fatal(runs)
+			}
+		})
+	}
+}
+
+// Bug 5781. The rival's own pilot is alive in each case, since it brings the news.
+func TestARacerThatBeganAfreshGoesOnIfItsRivalsImageIsOfNoUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		siteLeaves, goesOn bool
+		held               *api.Held // of the racer
+	}{
+		"one machine leaves":      {held: &api.Held{Usage: &api.Usage{WallS: 0.01}}},
+		"the whole site leaves":   {held: &api.Held{Usage: &api.Usage{WallS: 0.01}}, siteLeaves: true, goesOn: true},
+		"the racer has done more": {held: &api.Held{Usage: &api.Usage{WallS: 0.5}}, goesOn: true},
+		"the racer has finished":  {held: &api.Held{Usage: &api.Usage{WallS: 0.01}, Phase: api.Held_PHASE_UPLOADING}, goesOn: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := straggleWith(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), &api.Program{AutoSave: true}, func(s straggler) *api.Binding { return s.slow.take() })
+			fast, neighbour := s.pilotAt("s1", "fast"), s.pilot("neighbour")
+			b := fast.take()
+			racing := holding(b)
+			racing.Held[0].Usage, racing.Held[0].Phase = c.held.GetUsage(), cmp.Or(c.held.GetPhase(), racing.Held[0].GetPhase())
+			fast.sync(racing)
+			s.fallSilent()
+			neighbour.sync(&api.SyncRequest{Leaving: c.siteLeaves})
+			left := &api.Report{Id: s.first.Id, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: s.hanging().Held[0].Usage}
+			s.slow.until("it is settled", &api.SyncRequest{Reports: []*api.Report{left}, Leaving: true}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+			if runs := s.runs(); b.Race == nil || runs[1].Live() != c.goesOn {
 				t.Fatal(runs)
 			}
 		})
