@@ -28,8 +28,15 @@ The third row gained nothing, since the first 16 were large and each small one t
 To vouch, the peer checks its copy and then takes it from its own disk just as if it had come again. So a receipt means what it always did, and a spoiled copy is replaced. A store of 0.8 refuses, and is sent the bytes.
 That costs a round trip, and only for an upload that the store already had or a repair that has waited for its turn. One to three of the 24 still cross twice, when both ways send them at the same moment.
 
-The kept test counts the bytes that the store sent: 0.88 to 1.00 of the outputs' in ten runs, and 1.30 to 1.42 without vouching. Its first form counted the link's bytes, which lost packets once took to 1.45 with a single duplicate.
+The kept test counts the bytes that the store sent: 0.88 to 1.00 of the outputs' in ten runs, and 1.30 to 1.42 without vouching. Its first form counted the link's bytes, and failed once at 1.45, which we put down to lost packets.
+That was a wrong guess: the simulated link does not count what it drops. The store's count misses what a relay sends straight to the centre, which was five outputs of the 24 in one traced run. Four crossed twice in that run.
+In 20 more runs the link carried 1.13 to 1.36 times the outputs' bytes. So the test guards the vouching, and does not show that each output crosses once.
 Turns for deliveries and for parked outputs now have tests too.
+
+## Small outputs that cannot be carried (5780)
+
+A second reader, a model, found that smallest first could starve the rest. An output that fails comes back after a twelfth of a lease, and a try on a silent cache takes a twentieth.
+So five such small ones on a thin link, or 80 on any, took every turn, and after a lease with no headway the leader would run all the parked jobs again. The line now goes by failures first, and then by size.
 
 ## Not kept: telling the planner
 

@@ -16,7 +16,7 @@ A new leader cannot know of a factory before its next cycle, since offers are no
 
 ## Costs that are part of a design
 
-These are neither faults nor anything that a user can act on.
+These are not faults. Those that a user or an operator can meet are among the manual's limits too: 5242, 5360 and 5563.
 
 | Row | What it costs |
 |---|---|
