@@ -91,6 +91,18 @@ func TestALongJobIsInsuredOnlyIfItWouldLoseAllWithItsSite(t *testing.T) {
 	}
 }
 
+func TestAnOutlierOnAReclaimableMachineIsInsuredThoughNoSlotIsIdle(t *testing.T) {
+	g := newPerilous(t, bySite)
+	short := g.queue(1, 6000)
+	g.run(shortS, short)
+	spot := g.join(Machine{Region: "r", Site: "spot", Reclaimable: true, Resources: Resources{Cores: 1}})
+	id := AttemptID{JobID: JobID{Task: 1000}, Attempt: 1}
+	g.Adopt(spot, Task{ID: 1000, User: "long", Jobs: 1}, Job{ID: id, Estimate: shortS, Share: 1}, 0)
+	if races := g.run(4500, short); len(races) != 1 || races[0].Of != id || g.runs[races[0].ID] == nil || !g.runs[races[0].ID].Keeps {
+		t.Errorf("races: %v", races)
+	}
+}
+
 func TestAHeavyUsersJobsGoFirstOnceThoseThatRunHaveProvedLong(t *testing.T) {
 	g := newPerilous(t, bySite)
 	heavy := g.submit(Task{User: "heavy"}, many(125, Job{Saves: true})...)

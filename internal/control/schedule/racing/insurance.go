@@ -7,7 +7,8 @@ import "example.org/tess/internal/control/schedule/state"
 // is insured: a racer starts afresh at another site, while there is still time for it, and keeps its slot.
 //
 // The racer is behind, and goes on alone only if what its rival had done is lost. The dispatcher sees to that.
-// Reclaimable machines need none: an image outlives them, and exposed.go has the other jobs. journal/what-is-left-of-the-night.md has the trials.
+// An image outlives a reclaimable machine. A job that is exposed there (exposed.go) is far more likely to lose all, so it is insured sooner, and on less evidence.
+// journal/what-is-left-of-the-night.md has the trials.
 
 const (
 	// A job is insured from when it has run for insuredFrom of the time that is left. After insuredUntil a new attempt would be too late.
@@ -18,17 +19,20 @@ const (
 	mostRacing = 1.0 / 16
 )
 
-// fragile reports whether v should be insured. None is on a grid that has lost no steady machine lately.
+// fragile reports whether v should be insured. On a steady machine none is, unless the grid has lost one lately.
 func (s *Steward) fragile(v *state.Run) bool {
 	j, left := v.Job, s.Remaining()
 	ran := j.Done + s.Now - v.Started - v.Stalled
 	had := max(ran, float64(j.AtLeast))
-	if had < max(insuredFrom*left, LeastGainLeases*s.Config.Lease) || ran > insuredUntil*left || left < state.Outsize*s.Length || s.Now >= s.WaryUntil {
+	mayLast := func(chance float64) bool { return had+s.Beyond(j, had, chance) > insuredUntil*left }
+	switch {
+	case had < LeastGainLeases*s.Config.Lease || ran > insuredUntil*left || left < state.Outsize*s.Length || j.All > 1 || j.Streamed != nil || j.Need.GPUs > 0:
 		return false
+	case v.Pilot.Machine.Reclaimable:
+		return !j.Saves && had > insuredFrom*left/2 && s.matcher.Endangers(v) && mayLast(insuredChance/4)
 	}
 	tied := !j.Saves || j.Task.Saving.Images && s.OnlyAtOneSite(v.Pilot.Machine.Class)
-	return tied && j.All <= 1 && j.Streamed == nil && j.Need.GPUs == 0 && !v.Pilot.Machine.Reclaimable &&
-		float64(s.Racing) < mostRacing*float64(s.Cores) && had+s.Beyond(j, had, insuredChance) > insuredUntil*left
+	return tied && had > insuredFrom*left && s.Now < s.WaryUntil && float64(s.Racing) < mostRacing*float64(s.Cores) && mayLast(insuredChance)
 }
 
 // insurer returns a steady pilot at another site, which has just made room for j to start afresh beside v. At first only a fast one will do.

@@ -107,12 +107,13 @@ func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 	if p := s.forkHost(v, j); p != nil {
 		return p
 	}
-	if s.fragile(v) { // which an idle machine at its own site would not help
-		return s.freedFor(v, j)
-	} else if atRisk(v) && (!v.Job.Saves || s.Exposed(v)) {
+	if atRisk(v) && (!v.Job.Saves || s.Exposed(v)) {
 		if p := s.steadyHost(v, *j); p != nil {
 			return p
 		}
+	}
+	if s.fragile(v) { // which an idle machine like its own would not help
+		return s.freedFor(v, j)
 	}
 	p := s.prospect(v)
 	if host := s.hostFor(v, j, p, p.Again); host != nil || !s.Claims(v) {
