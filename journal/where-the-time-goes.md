@@ -584,3 +584,8 @@ Each replay had a machine of eight cores to itself: `replay` of `real-night --sc
 
 Over the five sound pairs the new build took 1.1% longer than 0.8.0, which is within the noise. The model was 12% early for both at the short length, and 7% at the usual one. So the shortened night explains about five points of the earlier 22%,
 and the crowded machine about ten. We had suspected the third copy of outputs, wrongly: a grid on one machine keeps two.
+
+## A fresh seed on 0.9: the questions, written before the runs
+
+1. **What does a real night of 8,008 slots take on a seed that nothing was tuned on,** 77102, and does it pass the checker when its partition is made on time?
+2. How much did the changes since `af7ddca3` gain on the old folder, 77101, behind the same cards?
