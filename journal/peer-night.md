@@ -6,7 +6,7 @@ tess had been compared with its own `blind` and `warm-first` policies, and with 
 run well, on the number that matters. A first harness in Python had four regions, no reclaims, and no saves or outputs for the peer. Over three seeds tess took 1.57 times the bound, and the peer
 1.87 with data required where it lies, or 1.60 with new data placed too. That was no clear lead, on an easy problem: with four regions, each holds half of all data.
 
-[A page beside the code](../internal/bench/peer.md) describes the harness that replaced it and what is still unfair. It works, but it has not yet given a valid comparison.
+[A page beside the code](../internal/bench/peer.md) describes the harness that replaced it and what is still unfair. [A later entry](peer-twelve-nights.md) found faults in it that held the peer back, so the figures below are not to be quoted.
 
 ## One instrument
 

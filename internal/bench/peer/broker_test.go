@@ -47,10 +47,10 @@ func (w *world) add(cores int, files ...int) *queued {
 	return w.jobs[len(w.jobs)-1]
 }
 
-// fetchAll carries out the orders, and says who fetched what.
+// fetchAll carries out the orders, and says who fetched what. It gives up if they never end.
 func (w *world) fetchAll() (fetched []string) {
 	for _, r := range w.regions {
-		for want, ok := r.next("o"); ok; want, ok = r.next("o") {
+		for want, ok := r.next("o"); ok && len(fetched) < 100; want, ok = r.next("o") {
 			r.hold(want)
 			fetched = append(fetched, r.Name+want.file.Name)
 		}
