@@ -101,6 +101,6 @@ TLS, proofs, and any saves or outputs that enter a region come to 9 to 11 MB, an
 - **tess slows down far more than the peer when it is short of cores.** In the starved round its sleepers woke 239 and 308 ms late at p99, and the peer's 33 and 52 ms. Saves and uploads took 15,177 and 31,624 slot-seconds, against about 900 on a quiet host.
   The check of P6 failed in both runs, for 7 and 14 interruptions, and that of P4 in one, where a region fetched 3.4% again and 2% is allowed. The quiet runs do not clear this. The logs were not kept, and the cause is not known.
   The guess is the saves: tess's jobs save eight times as often as the peer's, with two copies, and a scaled night has them do so every 1.7 s.
-- tess's night takes two and a half to four times the peer's processor time. Part of that is TLS, isolation, five matchmakers and those saves.
+- tess's night takes two to three times the peer's processor time. Part of that is TLS, isolation, five matchmakers and those saves.
 - The lead is mostly in the tail. On `night`, 90% of the work was done at 222, 227 and 237 s by tess, and at 222, 262 and 223 s by the peer. On the real night it was 258, 239 and 276 s against 256, 214 and 295 s.
   Every last job of tess that was looked at had been kept longest by the queue, and not by its data or its machine.
