@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -147,7 +148,7 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	report := op.GetReport()
 	if !queue.Finished(report.GetOutcome()) {
 		a.hearSave(a.usage, report.GetUsage())
-		races{r}.stopDependant(a)
+		races{r}.stopDependant(a, cmp.Or(report.GetUsage(), a.usage))
 	}
 	if r.logTrim(a, report.GetUsage()) {
 		r.sched.Trimmed(a.id, a.end)

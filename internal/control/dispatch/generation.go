@@ -91,11 +91,16 @@ func (g *generation) job(id schedule.JobID) *queue.Job {
 	return nil
 }
 
+// imageEvery is the most seconds between the images of a task's programs.
+func (g *generation) imageEvery(t *queue.Task) float64 {
+	return cmp.Or(t.SaveEveryS, api.MostImageLeases*g.lease())
+}
+
 func (g *generation) taskSpec(t *queue.Task) schedule.Task {
 	spec := schedule.Task{ID: t.ID, User: t.User, Group: t.Group, Jobs: t.Jobs, Streams: t.Stream, Submitted: t.Submitted.Sub(g.began).Seconds()}
 	spec.Priority, spec.Saving = t.Priority, schedule.Saving{ByStep: !t.Checkpoints, Every: t.SaveEveryS}
 	if spec.Preview = t.Preview; t.AutoSave {
-		spec.Saving.Images, spec.Saving.Every = true, cmp.Or(t.SaveEveryS, api.MostImageLeases*g.lease())
+		spec.Saving.Images, spec.Saving.Every = true, g.imageEvery(t)
 	}
 	spec.HoldSlots, spec.HoldS, spec.Borrows = int(t.Warm.GetHoldSlots()), t.Warm.GetHoldS(), t.Warm.GetBorrows()
 	if t.StreamsFiles {

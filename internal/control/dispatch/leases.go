@@ -231,7 +231,7 @@ func (r *reconciler) orphanAttempt(a *attempt) {
 		return
 	}
 	if a.rival != nil { // its job has been bound elsewhere already. If that attempt is ending, the next call finds a alone.
-		if (races{r}).stopDependant(a); !a.rival.ending {
+		if (races{r}).stopDependant(a, a.usage); !a.rival.ending {
 			r.giveUp(a)
 		}
 		return

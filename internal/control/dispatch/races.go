@@ -2,6 +2,8 @@ package dispatch
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -75,39 +77,59 @@ func (a *attempt) race(older *attempt) {
 	}
 }
 
-// stopDependant is for an attempt that will not finish. A racer's saves are not the job's own, so it goes on alone only if it had none to make, or shelters the job.
-// Otherwise it leaves, and the job resumes as an ordinary attempt: from the racer's save if that is shown to be ahead, and else from a's, to be raced again from the other.
-func (r races) stopDependant(a *attempt) {
-	switch racer := a.rival; {
-	case racer == nil || racer.id.Attempt < a.id.Attempt:
-	case !r.wouldSave(racer):
-		if r.behindImage(racer, a) {
-			r.abort(racer, api.Cause_CAUSE_OUTRUN, leftWithRival)
-		}
-	case !racer.outlasted && r.shelters(racer, a):
-	case racer.outlasted, racer.leads(a) && (racer.usage.GetNextStep() > a.usage.GetNextStep() || !r.resumedFork(racer)):
+// stopDependant is for an attempt that will not finish, with the last word of what it used. A racer's saves are not the job's own, so it goes on alone only if
+// the job has no image to go on from, and it had no other saves to make or shelters the job. Otherwise it leaves, and the job resumes as an ordinary attempt:
+// from the racer's save if that is shown to be ahead, and else from a's, to be raced again from the other.
+func (r races) stopDependant(a *attempt, last *api.Usage) {
+	racer := a.rival
+	if racer == nil || racer.id.Attempt < a.id.Attempt {
+		return
+	}
+	imaged := r.goesOnByImages(racer, a, last)
+	ahead := racer.leads(a) && (racer.usage.GetNextStep() > a.usage.GetNextStep() || !r.resumedFork(racer))
+	if imaged && racer.usage.GetResumedS() == 0 { // it began afresh
+		ahead = last.GetSavedS() > 0 && usage(racer.usage).Computed > last.GetSavedS()
+	}
+	switch {
+	case !imaged && (!r.wouldSave(racer) || !racer.outlasted && r.shelters(racer, a)):
+	case racer.outlasted, ahead:
 		r.displace(racer)
 		racer.outlasted = true
 	default:
-		r.abort(racer, api.Cause_CAUSE_OUTRUN, leftWithRival)
+		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, which resumes from its last save")
 	}
 }
 
-const leftWithRival = "it left the race with the attempt that it raced, which resumes from its last save"
-
-// behindImage reports whether a racer began afresh, and has done less than its rival's image, which can still be resumed at that one's site.
+// goesOnByImages reports whether the job has an image that the racer's machine or the rival's site can resume, or is too young to need one.
 // A site that has gone down has been silent as a whole by when the first of its leases runs out. With notice, its pilots take no more work.
-func (r races) behindImage(racer, rival *attempt) bool {
-	behind := racer.phase != api.Held_PHASE_UPLOADING && usage(racer.usage).Computed < rival.usage.GetSavedS()
-	if !rival.task.AutoSave || !behind || racer.usage.GetResumedS() > 0 || rival.sentAway > 0 {
+func (r races) goesOnByImages(racer, rival *attempt, last *api.Usage) bool {
+	if !rival.task.AutoSave || racer.phase == api.Held_PHASE_UPLOADING {
 		return false
 	}
+	class := r.imageClass(rival, last)
+	if class == "" {
+		return last.GetDeclined() == "" && racer.usage.GetWallS() < r.imageEvery(rival.task)
+	}
+	if slices.Contains(racer.pilot.request.GetMachine().GetTags(), api.ClassTag+class) {
+		return true
+	}
 	for _, p := range rival.pilot.site.pilots {
-		if p.enrolled && !p.request.GetLeaving() && p.hungUp == 0 && r.now-p.heard < r.lease()/2 {
+		if rival.sentAway == 0 && p.enrolled && !p.request.GetLeaving() && p.hungUp == 0 && r.now-p.heard < r.lease()/2 {
 			return true
 		}
 	}
 	return false
+}
+
+// imageClass is the class of machine that the job's newest save needs, if that is an image.
+func (r races) imageClass(a *attempt, last *api.Usage) string {
+	if class, imaged := strings.CutPrefix(last.GetSaveNeeds(), api.ClassTag); imaged {
+		return class
+	}
+	if j := r.job(a.id.JobID); j != nil && last.GetSaves() == 0 {
+		return r.backlog.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end)).Image
+	}
+	return ""
 }
 
 // shelters reports whether a racer of long steps is on a steady machine, and not behind its rival. Stopping it could lose hours, and its saves count by their steps.

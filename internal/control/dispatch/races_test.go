@@ -20,6 +20,7 @@ type straggler struct {
 	first *api.Binding
 	task  uint64
 	saved uint32 // steps
+	needs string // to resume its save
 	// fallSilent ends the requests by which its pilot keeps its lease, whatever else the test is doing.
 	fallSilent func()
 }
@@ -39,6 +40,9 @@ func straggleAs(g *grid, steps uint32, first func(straggler) *api.Binding) strag
 func straggleWith(g *grid, program *api.Program, first func(straggler) *api.Binding) straggler {
 	program.Command = []string{"true"}
 	s := straggler{grid: g, slow: g.pilot("slow"), saved: min(program.Slices, 1)}
+	if program.AutoSave {
+		s.needs = api.ClassTag + "a"
+	}
 	spec := &api.TaskSpec{Program: program, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}}}
 	s.task = g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
 		Info: &queue.Info{User: "ada", Spec: spec, Span: 30, Total: 30}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
@@ -74,8 +78,8 @@ func straggleWith(g *grid, program *api.Program, first func(straggler) *api.Bind
 
 func (s straggler) hanging() *api.SyncRequest {
 	req := holding(s.first)
-	req.Held[0].TrimmedTo = 2                                                              // if it is asked, it can give up nothing
-	req.Held[0].Usage = &api.Usage{NextStep: s.saved, Saves: 1, SavedS: 0.05, WallS: 1000} // it never waits for input
+	req.Held[0].TrimmedTo = 2                                                                                  // if it is asked, it can give up nothing
+	req.Held[0].Usage = &api.Usage{NextStep: s.saved, Saves: 1, SavedS: 0.05, SaveNeeds: s.needs, WallS: 1000} // it never waits for input
 	return req
 }
 
@@ -251,5 +255,21 @@ func TestARacerThatBeganAfreshGoesOnIfItsRivalsImageIsOfNoUse(t *testing.T) {
 				t.Fatal(runs)
 			}
 		})
+	}
+}
+
+// Alone, it would hide the rival's newer image (5760), and its own images would be lost to that one at the next reclaim (5761).
+func TestARacerThatResumedAnImageLeavesWithItsRival(t *testing.T) {
+	s := straggleWith(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), &api.Program{AutoSave: true}, func(s straggler) *api.Binding { return s.slow.take() })
+	fast := s.pilotAt("s1", "fast")
+	fast.tags = append(fast.tags, s.needs)
+	b := fast.take()
+	req := holding(b)
+	req.Held[0].Usage = &api.Usage{WallS: 0.1, ResumedS: 0.01, SavedS: 0.01}
+	fast.sync(req)
+	s.fallSilent()
+	fast.until("the first has ended", req, func(*api.SyncResponse) bool { return !s.runs()[0].Live() })
+	if runs := s.runs(); b.Race == nil || runs[1].Live() || runs[0].Attempt.Outlived {
+		t.Fatal(runs)
 	}
 }

@@ -70,7 +70,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	if len(j.Earlier) > 0 {
 		u.Resume = cmp.Or(overtakers(p.Earlier), u.Resume)
 		p.Past().Steer(&u)
-		if fork := p.Fork(); fork.WorthS > 0 && fork.Step == u.Next && j.Task.Info.GetSpec().GetProgram().GetCheckpoint() != "" { // or else their steps decide
+		if fork := p.Fork(); fork.WorthS > 0 && fork.Step == u.Next && (u.Image != "" || j.Task.Info.GetSpec().GetProgram().GetCheckpoint() != "") { // or else their steps decide
 			u.Fork, u.ForkStep = fork.WorthS, fork.Step
 		}
 	}
