@@ -7,6 +7,7 @@ About 55 rows of the list had no test. Each was fixed, given a test that is expe
 | Fixed | 5580, and 5093 in part. `tess why` names software that is being unpacked (5582), a pool's held slots (5509) and pilots that are too old (5530). Two patterns may fit one task (5510). |
 | Given a test | 5093, 5203, 5268, 5274, 5283, 5320, 5402, 5423, 5461, 5463, 5465, 5533 |
 | A limit or a figure, now in the manual | 5120, 5121, 5182, 5243, 5400, 5420 to 5422, 5424, 5460, 5464, 5480 to 5484, 5528, 5529, 5531, 5542 |
+| A figure about an unreleased build, which [stays in the journal](../where-the-time-goes.md#the-scoreboard-after-the-work-on-links-and-last-jobs) | 5341 |
 | Seen once or twice and not again, so part of 3525 | 5277, 5381, 5581 |
 
 5480 said that a skim of a sample with no entry fails with "no output". That had been read from the code. When run, it is refused as any such map is.
