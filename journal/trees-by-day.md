@@ -79,6 +79,19 @@ Its time to 90% was 1.20, and 1.30 with free archives. The machine was saturated
 
 A grid of 0.8 that was upgraded a node at a time gave the right bytes at each stage. The new origin used the old one's trees, and made those of a mirror that was still old, which could not fetch them.
 
+### What a limited archive costs on real processes
+
+Each pair replayed `generate real-night SEED DIR --scale 0.2 --regions 2 --length 0.6 --data 0.25 --quick-content`, with archives held to their links' rate and then with `--assume free-archives`. The servers' only fault was the origin's outage, during which the other archive is at its limit.
+The first two seeds were the shortest nights of six in the model. Others kept the machine 73 to 99% busy, and the last run met a load of 150. Each cell has the limited archive and then the free one, over the bound.
+
+| Seed | 90% of the cold data | All of it | Finish |
+|---|---|---|---|
+| 8815 | 1.25, 1.24 | 1.37, 1.36 | 1.42, 1.41 |
+| 8814 | 1.29, 1.29 | 1.41, 1.41 | 1.47, 1.44 |
+| 8817 | 1.23, 1.26 | 1.41, 1.38 | 1.47, 1.67 |
+
+No run broke a promise, and archives read 1.00 times what origins sent. **The cold data ends 0.01 ± 0.01 later, which is within the aim of 0.03.** The finish differs by more than that between like runs, so three pairs cannot show it there. A fourth pair was given up after its first run, for lack of time.
+
 ## Is a day enough?
 
 At full size each of two archives gives 100 GB/s. The night's 8.9 PB of cold files take 12.4 hours, so a day is enough if they have checksums, and just too short if both copies must be read. The whole 100 PB takes 5.8 days, once. The newest datasets go first, so that backlog delays only the old.
