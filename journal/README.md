@@ -40,6 +40,10 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Second copies, and idle links](second-copies.md)
 - [Planning for programs that their pilots save](auto-save-planning.md)
 - [Where the links' night ends, and solving the placement each minute](links-end.md)
+- [What is left of the night](what-is-left-of-the-night.md): ordering long jobs by their peril, insuring them, and what each fault costs
+- [Links that stood idle after an election](idle-links-after-an-election.md)
+- [Parked outputs after a cut, and writers on thin links](parked-outputs.md)
+- [What a piece really costs](what-a-piece-costs.md)
 
 ## The queue and the matchmakers
 
@@ -197,6 +201,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Getting to the first night, and onto separate machines](first-night.md)
 - [Separate machines against virtual time](machines.md)
 - [The heavy night on separate machines](heavy-machines.md)
+- [Lossy links, power cuts and moving programs, on separate machines](lossy-machines.md)
 - [Hunting flaky tests](flaky-tests.md)
 - [What the testers of 0.7.0 and its fixes found](finds.md)
 - [From one job's exit to the next one's start](turnover.md)
@@ -211,6 +216,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Why the heavy night's bounds hold](bounds.md)
 - [The model against real processes](model-check.md)
 - [A real peer runs the night](peer-night.md)
+- [Twelve nights beside a mended peer](peer-twelve-nights.md)
 - [The independent check of release 0.7](promises-0.7.md)
 - [The exceptions to P4 and P6](promise-exceptions.md)
 - [An independent check of columns, streams and caches](promises-columns.md)
@@ -232,5 +238,6 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 
 - [Names and folders](names.md)
 - [Guides that a newcomer can follow](manual.md)
+- [Exact rules that the manual of 0.9 leaves out](exact-rules.md)
 - [One attempt, in packages that do not know it](job-packages.md)
 - [The dispatcher's parts](dispatcher-parts.md)
