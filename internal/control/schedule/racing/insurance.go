@@ -28,11 +28,13 @@ func (s *Steward) fragile(v *state.Run) bool {
 	switch {
 	case had < LeastGainLeases*s.Config.Lease || ran > insuredUntil*left || left < state.Outsize*s.Length || j.All > 1 || j.Streamed != nil || j.Need.GPUs > 0:
 		return false
+	case float64(s.Racing) >= mostRacing*float64(s.Cores):
+		return false
 	case v.Pilot.Machine.Reclaimable:
 		return !j.Saves && had > insuredFrom*left/2 && s.matcher.Endangers(v) && mayLast(insuredChance/4)
 	}
 	tied := !j.Saves || j.Task.Saving.Images && s.OnlyAtOneSite(v.Pilot.Machine.Class)
-	return tied && had > insuredFrom*left && s.Now < s.WaryUntil && float64(s.Racing) < mostRacing*float64(s.Cores) && mayLast(insuredChance)
+	return tied && had > insuredFrom*left && s.Now < s.WaryUntil && mayLast(insuredChance)
 }
 
 // insurer returns a steady pilot at another site, which has just made room for j to start afresh beside v. At first only a fast one will do.
