@@ -24,6 +24,7 @@ import (
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
 	"example.org/tess/internal/control/relay"
+	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/origin"
 	"example.org/tess/internal/data/origin/archive"
@@ -31,6 +32,7 @@ import (
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/turn"
 	"example.org/tess/internal/simgrid/simdisk"
@@ -71,6 +73,8 @@ type grid struct {
 	seen    map[string]int
 	given   map[uint64]bool // task ids
 	counted map[string]int  // the most lines that a job has had, by its tag
+
+	abandoned []*folder.Folder // of failed databases, kept from the collector so that their descriptors' numbers are not used again
 }
 
 type links struct{ in, out simnet.Link }
@@ -258,13 +262,13 @@ func (g *grid) serve(ctx context.Context, m *machine, host *simnet.Host) error {
 		return err
 	}
 	go func() { ended <- g.play(ctx, n) }()
-	if err = <-ended; errors.Is(err, errExec) {
+	if err = <-ended; errors.Is(err, errExec) || m.Role == "matchmaker" && replica.Curable(err) { // or it was killed just before that
 		// Its database stays open, and goes by the number of the folder's descriptor. That must lead nowhere from now on.
 		nowhere := must(os.Open(os.DevNull))
 		check(errors.Join(unix.Dup3(int(nowhere.Fd()), must(strconv.Atoi(filepath.Base(n.Folder.Via(n.Dir)))), 0), nowhere.Close()))
-		open := n.Folder
-		n.Folder = nil
-		defer func() { n.Folder = open }() // which the goroutine that never returns keeps from the collector
+		g.mu.Lock()
+		g.abandoned, n.Folder = append(g.abandoned, n.Folder), nil
+		g.mu.Unlock()
 	}
 	n.Close()
 	return err
