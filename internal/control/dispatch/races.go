@@ -87,7 +87,7 @@ func (r races) stopDependant(a *attempt, last *api.Usage) {
 	}
 	imaged := r.goesOnByImages(racer, a, last)
 	ahead := racer.leads(a) && (racer.usage.GetNextStep() > a.usage.GetNextStep() || !r.resumedFork(racer))
-	if imaged && racer.usage.GetResumedS() == 0 { // it began afresh
+	if imaged && racer.usage.GetResumedS() == 0 && racer.usage.GetNextStep() == a.usage.GetNextStep() { // it began afresh, and no step tells them apart
 		ahead = last.GetSavedS() > 0 && usage(racer.usage).Computed > last.GetSavedS()
 	}
 	switch {
