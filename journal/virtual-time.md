@@ -117,7 +117,7 @@ No simulator was deleted. Those of Raft and of the log's copy replay exactly and
 ## More fresh seeds
 
 Another 305 ran from 10000, 11000 and 12000 on: 121 on `67c4bacf`, and then, with [old tasks' records moving to the stores](old-tasks.md), 73 on `87e5d67a` and 111 on `3209d95f`. 301 passed, and none lost an output or gave a wrong answer.
-The checks were left as they are, so these four can fail again.
+The checks were left as they are. [The next section](#those-four-failures) has what became of these four.
 
 | Seed | Failure | Cause |
 |---|---|---|
@@ -127,3 +127,62 @@ The checks were left as they are, so these four can fail again.
 | 12013 | No verdict. | Pebble's abandoned mutex again, after rot in a matchmaker's table. |
 
 The four scripts of the model tester's that had shown faults passed unchanged on `165533ca`. On `3209d95f`, the burst of bindings and the relay's restart passed at 1% loss, and the other two as they are.
+
+## Those four failures
+
+Three of the four had been put down to a check that was too strict, or left unexplained. Each showed a fault of the product's. No check, limit, workload or seed was changed.
+
+| Seed | Cause | Rule | By itself |
+|---|---|---|---|
+| 11000 | Only an upload or a fetch counted as a wait for the stores. So a job on a pilot that reached no server waited five minutes to save, ran to its end unsaved, and only then was stuck and moved, with all that work lost. | A save that no server has taken is such a wait too. The job is offered to others after about three minutes, while its program is still held. | The seed passed, and so did 13 others with that fault. |
+| 11080 | A racer went on from the last save of a rival that was held for its next. When the rival died, the racer was stopped, since processor time did not show it to be ahead. | A racer leads if it began from its rival's newest save, and the rival has been heard for a whole interval without making another. | It failed again with only the first rule, and passed three runs of three with both. It had also passed once with neither, so a unit test is the better evidence. |
+| 10060 | The leader asks an origin for its copy's hash on a new connection, which takes three round trips, and allowed 5 s in all. An origin 4 s away could list a folder, and then never answer for its files. | Each step of reaching an origin adds the time so far to that patience. A dead or frozen one still costs 5 s. | The stories end in under three minutes, where they never did. |
+| 12013 | The simulation's. Pebble's timer for compactions waited for the mutex of a database that had failed, which a real process ends by `exec`. | Matchmakers here use Pebble's scheduler that has no timer. | This seed and 3107, 3118, 4085 and 4181 had no verdict in six runs of six, and then all passed. |
+
+The stand-in for a program counts time as its processor's while it is held, which a real one would not. So 11080 would have gone right for a real program that computes, and wrong for one that waits for a GPU. I mended the rule and left the stand-in.
+
+For 11080 I first meant to have the next attempt see, from the saves themselves, that the racer's descends from the rival's. That is exact even if the rival dies unheard. But the leader would not know of the choice, and would race the job from the same save again. It was not built.
+
+For 12013, ending the failed goroutine would release the mutex for all who wait. It would also let a damaged database go on opening in the product, so it was not built either.
+
+## Over a thousand fresh seeds
+
+Seeds 20000 to 21288 ran once each, for about 170 virtual hours. **None lost an output or gave a wrong answer, and five failed.** So the aim of 1,000 clean seeds is missed, by four of the 1,055 that ran with all the product's fixes.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| `f84c8545`, before any fix | 67 | |
+| With the fixes for 11000, 10060 and 12013 | 44 | |
+| And that for 11080 | 123 | 20153 |
+| And that for 20153: `30d3e130`, or the same before a rebase | 340 | |
+| `7b2337d6` | 346 | |
+| `91999f57` | 254 | 21005, 21094, 21151 |
+| `0af8077e`, with the fix for 21094 | 115 | 21191 |
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 20153 | A store panicked after rot. | [A damaged manifest](bugs/5710-manifest-loses-count.md), which could also have corrupted a matchmaker's state. Fixed. |
+| 21094, 21151 | No leader after a restore. | The simulation's. A matchmaker was killed in the second before it would have replaced its process, and Pebble's record of its lock outlived the kill. The restored state then could not be opened, and was set aside as damaged. 21094 failed again without the fix, and both passed with it. |
+| 21005 | No verdict. | A failed database's mutex again, for which other goroutines than the timer's waited. It did not show in two more runs. Open. |
+| 21191 | The rate of commits had not returned. | See below. Open. |
+
+A seed took 24 s of CPU on a machine whose load was 30 to 220. The profile is still flat, with handshakes at 11% and allocation at 11%. A build guided by that profile took 23.6 s over 307 seeds, against 24.3 over the 33 before, which is within the noise.
+
+### The model tester's four scripts
+
+Each ran once, unchanged, on `f84c8545`, and passed. They were not run again after the fixes above.
+
+| Script | Load of 32 cores, at its start and end | Result |
+|---|---|---|
+| A burst of bindings, at 0.2% loss | 97, 47 | All 19,200 slots had a job within 60 s. |
+| The same at 1% | 72, 43 | 18,358 had one within 100 s. |
+| A relay's restart, at 0.2% and 1% | 47, 78; 43, 97 | No lease ran out, and no job was stopped. |
+| Uploads that fill the link | 49, 72 | No lease ran out. |
+| A returning store | 40, 49 | It caught up, and another store's stop then held up no submission. |
+
+### What is left
+
+- **21191, known issue 5711.** Two minutes after the last fault, two pilots took their first jobs 8 to 26 s late, so 6 of 48 ran in a fourth wave. One had been slow and the other paused, five minutes before.
+  That looks like [what remains of 5092](bugs/5092-sound-machine-taken-for-slow.md), but the history does not have the learned speeds, and three more runs passed. Logging those at a late task is the next step.
+- **5401,** the survey after a store's crash, now has a test and no fix. The only design that covers a crash has [many ways to lose a copy unseen](store-repair.md#a-restart-asks-nothing), and the survey costs only time.
+- **2404,** [a grid that is short of cores](overload.md), was not measured again. That needs cores of its own, and the machine had none.
