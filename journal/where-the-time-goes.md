@@ -197,7 +197,7 @@ These are `67c4bacf` and `1b25eaf3` on seeds that nothing was tuned on. The firs
 | `third-night` | the same | 1.43 | 1.39 |
 | `stampede-steps`, `reclaim-wave`, `night` | the same | 1.24, 1.29, 1.30 | 1.24, 1.28, 1.29 |
 
-**The target probably got about 0.04 worse** (5341), though each change had looked neutral by itself on five to 22 seeds. Nine tenths of the work ends when it did, so it is the last jobs. We have not found which change did it.
+**The target probably got about 0.04 worse** (5341), though each change had looked neutral by itself on five to 22 seeds. Nine tenths of the work ends when it did, so it is the last jobs. Twenty more seeds and a steadier measure [showed no such loss](what-is-left-of-the-night.md#did-the-planner-get-worse-before-this-5341).
 The gains of 0.03 to 0.07 that [the stampedes' fix](last-jobs.md) showed on its own fresh seeds hardly show on these. A dozen nights cannot resolve 0.03: the next change should be judged on forty or more, or on a steadier figure such as the twentieth-last job.
 
 ## The full size on `f84c8545`
