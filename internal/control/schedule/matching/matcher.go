@@ -102,23 +102,37 @@ func (m *Matcher) matchOffers(r *state.Region, t state.Tier, congested bool, bin
 
 // serve gives p as many jobs from one board as fit.
 func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *state.Pilot)) {
+	reposts := map[*state.Job]int{}
 	for !p.Gone && p.Free.Cores > 0 {
 		j := m.choose(p, t)
 		if j == nil {
 			return
 		}
-		r := p.Shape.Region
-		if m.Planned() && p.Reserved != j && j.Outranked() && j.Spots[r.Index].Lane.Seat.Board.Tier() < state.MobileTier {
-			m.PlaceIn(j, r) // it was posted before the job that outranks it came
-			continue
-		}
-		if m.outgrown(j, p) || m.JudgeWaysOut(j) { // or outputs have piled up or drained since it was posted
-			m.stager.ReviewJob(j)
-			m.Place(j)
+		if reposts[j] < mostReposts && m.repost(j, p) {
+			reposts[j]++
 			continue
 		}
 		bind(m.spread(p, t, m.reread(p, t, j)), p)
 	}
+}
+
+// mostReposts is more than a job needs to settle, which is once for each reason. One that still comes first is bound,
+// so that two rules which disagree cost some time, and cannot stop the leader.
+const mostReposts = 8
+
+// repost posts j again, and reports that, if what it was posted by is out of date.
+func (m *Matcher) repost(j *state.Job, p *state.Pilot) bool {
+	r := p.Shape.Region
+	switch {
+	case m.Planned() && p.Reserved != j && j.Outranked() && j.Spots[r.Index].Lane.Seat.Board.Tier() < state.MobileTier:
+		m.PlaceIn(j, r) // it was posted before the job that outranks it came
+	case m.outgrown(j, p) || m.JudgeWaysOut(j): // or outputs have piled up or drained since it was posted
+		m.stager.ReviewJob(j)
+		m.Place(j)
+	default:
+		return false
+	}
+	return true
 }
 
 // outgrown reviews j if its task has shown, since j was posted, that it writes more than p takes now.
