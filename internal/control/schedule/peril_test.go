@@ -197,3 +197,19 @@ func TestAJobInPerilLeavesASlowSiteWhileItsImageIsWorthLittle(t *testing.T) {
 		}
 	}
 }
+
+// Bug 5762. It was posted as urgent however often the matcher sent it back as outranked, and Match never returned.
+func TestAPreemptedJobInPerilYieldsToItsUsersHigherPriority(t *testing.T) {
+	g := newPerilous(t, bySite)
+	short := g.queue(1, 3000)
+	g.run(1000, short)
+	low := g.submit(Task{User: "u"}, Job{Estimate: 16_000, Saves: true, Interrupted: 1, Preempted: 1})
+	g.submit(Task{User: "u", Priority: 5}, many(400, Job{Estimate: shortS})...)
+	g.run(200, nil) // while no slot comes free
+	if j := g.tasks[low].Waiting[0]; !g.state.InPeril(j) || !j.Outranked() {
+		t.Fatalf("its peril is %g, and outranked is %v", j.Peril, j.Outranked())
+	}
+	if g.run(shortS, short); len(g.tasks[low].Waiting) == 0 {
+		t.Error("it went first")
+	}
+}

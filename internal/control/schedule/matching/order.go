@@ -71,7 +71,8 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		return state.SurplusTier, state.Never
 	}
 	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
-	if j.Express && !j.Outranked() || j.Interrupted() && !m.readySooner(j, r, regret) || j.Merge() || j.Preempted > 0 && m.InPeril(j) {
+	// No job that is outranked is posted before MobileTier. The matcher sends such a job back here, and relies on that to get on.
+	if !j.Outranked() && (j.Express || j.Interrupted() && !m.readySooner(j, r, regret) || j.Merge() || j.Preempted > 0 && m.InPeril(j)) {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}
 	switch firmness, off := m.putsOff(j, r, regret); {
