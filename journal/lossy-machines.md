@@ -48,8 +48,8 @@ The ordeal has no deep queue of its own, so [`three.py`](lossy-machines/three.py
 | Stale results rejected; tries used | 9; 0 | 17; 0 |
 | Finished pieces that ran again | 32 of 7,403 | 23 of 3,791 |
 | Worst region's bytes from origins, over its distinct bytes | 1.49, where all its caches lost power | 1.09 |
-| Bytes fetched again that the checker could not excuse | 0.07 MB in that region | 42 MB of 6,393, most in the region that lost power twice |
-| Links were busy for | 68% and more | 65 to 69% |
+| Bytes fetched again that the checker could not excuse | 2 MB of 1,126 | 42 MB of 6,393, most in the region that lost power twice |
+| Links were busy for | 68 to 80% | 65 to 69% |
 
 Both are within the checker's allowance for P4. We did not trace the 42 MB. The 1.49 is over the aim of 1.3, which is no promise.
 
@@ -72,6 +72,9 @@ Each also ran uninterrupted outside tess, for 9 to 11 minutes. A loop beside the
 
 On notice the pilot had saved all four and left within a second. After a silent loss they ran again in 38 and 53 s. Another pilot also raced them from their saves, and changed no result.
 The machines had one model of processor and one kernel, so a refused image was not tried.
+
+The pipeline took 21 minutes as a job, beside the others, and 11 by itself. On a machine whose host was starving it, a short one took 22 s by itself and 92 s as a plain job, and we stopped the run with `--auto-save`.
+Tracing may cost a pipeline much where waking another core is slow (5644). We had no quiet machine on which to measure that.
 
 ### An image crossed between regions on one connection (5640)
 

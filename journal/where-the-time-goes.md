@@ -589,3 +589,137 @@ and the crowded machine about ten. We had suspected the third copy of outputs, w
 
 1. **What does a real night of 8,008 slots take on a seed that nothing was tuned on,** 77102, and does it pass the checker when its partition is made on time?
 2. How much did the changes since `af7ddca3` gain on the old folder, 77101, behind the same cards?
+
+The rig was that of the cards, on other machines: 104 with 512 cores. [`wire.py`](lossy-machines/wire.py) made the partition and the slow cache on the clock, within 0.1 s on most machines and 0.6 s on all. The slow store was left out, as before.
+Half of the pilots' machines waited for their hosts over 15% of the time in the first night, and four for 53 to 61%.
+
+### Seed 77102, on `d9746009`
+
+78228 jobs on 8008 slots took 845 s, which stands for 14.1 h: **1.73 times the limit** of 489 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.84, the last long job 0.67, bytes out of the caches 0.64, bytes over the sites' links 0.64, work over the GPUs 0.55, cold bytes out of the origins 0.34.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 7 | 1.37 | 1.37 | 1.37 | 0.00 | 0.77 | 1.26 |
+| Computing (pilots) | 1373 | 1.18 | 1.36 | 1.73 | 0.36 | 0.70 | 1.07 |
+| Uploads (pilots) | 1373 | 1.14 | 1.37 | 1.73 | 0.36 | 0.69 | 0.99 |
+| Deliveries (regions) | 7 | 1.66 | 1.73 | 1.73 | 0.00 | 0.70 | 1.05 |
+
+| Slot time | Up to the 90%, at 1.36 | In the tail |
+|---|---|---|
+| Computing | 59.7% | 0.2% |
+| Computing what was then lost | 3.5% | 0.1% |
+| Starting | 2.0% | 0.0% |
+| On disk | 1.7% | 0.0% |
+| Reading from a cache, over the site's link | 12.1% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.1% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 5.0% | 0.0% |
+| Empty: data is elsewhere, and the link has room | 0.1% | 0.0% |
+| Empty: a queued job could run here | 0.9% | 0.0% |
+| Empty: no queued job fits | 0.1% | 0.0% |
+| Empty: no job | 14.8% | 99.7% |
+| Sending outputs, beside the rest | 6.6% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t826-j25 (unsaved, 1 cores, r3) | 1.73 | 0.00 | 0.01 | 0.18 | 0.74 | 0.06 | 0.75 | 0.00 | 0.74 | lost | a fault |
+| t793-j34 (unsaved, 1 cores, r0) | 1.69 | 0.00 | 0.07 | 0.06 | 0.74 | 0.12 | 0.71 | 0.00 | 0.74 | lost | a fault |
+| t826-j46 (unsaved, 1 cores, r3) | 1.68 | 0.00 | 0.01 | 0.17 | 0.74 | 0.03 | 0.75 | 0.00 | 0.74 | lost | a fault |
+| t826-j23 (unsaved, 1 cores, r6) | 1.67 | 0.00 | 0.01 | 0.15 | 0.74 | 0.03 | 0.75 | 0.00 | 0.74 | lost | a fault |
+| t826-j29 (unsaved, 1 cores, r2) | 1.65 | 0.00 | 0.01 | 0.17 | 0.74 | -0.01 | 0.75 | -0.00 | 0.74 | lost, stopped | a fault |
+| t826-j48 (unsaved, 1 cores, r6) | 1.64 | 0.00 | 0.01 | 0.16 | 0.74 | -0.01 | 0.74 | 0.00 | 0.74 | lost | a fault |
+| t826-j17 (unsaved, 1 cores, r2) | 1.62 | 0.00 | 0.01 | 0.16 | 0.66 | -0.07 | 0.87 | -0.00 | 0.74 | lost, stopped | a fault |
+| t826-j47 (unsaved, 1 cores, r2) | 1.60 | 0.00 | 0.01 | 0.17 | 0.74 | -0.07 | 0.76 | 0.00 | 0.74 | lost, stopped | a fault |
+| t1302-j4 (unsaved, 1 cores, r4) | 1.58 | 0.00 | 0.00 | 0.07 | 0.74 | -0.15 | 0.93 | 0.00 | 0.74 | lost, stopped | a fault |
+| t826-j45 (unsaved, 1 cores, r3) | 1.58 | 0.00 | 0.01 | 0.16 | 0.74 | -0.07 | 0.75 | 0.00 | 0.74 | lost | a fault |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 43188 | 0.261 s | 24.682 s |
+| First block: from a binding until its program computes | 142829 | 0.649 s | 23.361 s |
+| Commit: from a program's end until its output is committed | 78228 | 0.064 s | 151.562 s |
+
+**It passed the checker,** with all 78,228 outputs fetched and right. It excused 43 of 2,234 interruptions, warned of 194 core-seconds for 5320, and found four machines short of cores.
+The model of that build gives 1.54, with `--as-replayed --goodput 0.9`. Its cold data ends at 1.33, against 1.37 here, and one job makes its tail. The model of `1ee7acdb` gives 1.38.
+
+**All but 29 jobs had committed at 1.39. The rest were mostly six-hour jobs that cannot save, and that the leader gave up while their pilots lived.** Of the last 30, 25 had lost an attempt so. The other jobs had ended by 1.46.
+
+| Pilots that no event touched were taken for silent | Attempts | Likely cause |
+|---|---|---|
+| One machine's at a time, mostly on the starved machines. One such moment, at 437 s, set the finish. | About 1,750 | The machine stood still for longer than the replay's lease of 2 s. We did not record such pauses. A real lease is 60 s. |
+| All 86 of the region that had been cut off, 6.5 s **after** the cut had ended | 319, and 83 in the next night | A bug, 5643 |
+
+**5643 is not fixed.** Those pilots were in touch with their relays throughout, and one had already finished its job. From the first word of any relay, `hopeUntil` and `hasSpoken` in `dispatch/returns.go` allow one lease for all of a region's pilots to be heard.
+But relays first return all that they saw during the cut, over a thin link, and these two rules ignore the clock that holds other leases until relays have vouched. That is from reading the code; we have no trace of the relays' messages and no test.
+The rule should be that a region has spoken once each of its relays has accounted for the time since it came back. It costs only time, and a lease of 60 s should make it rarer.
+
+### Seed 77101 again, on `1ee7acdb`
+
+This build also insures long jobs that cannot save.
+
+77453 jobs on 8008 slots took 745 s, which stands for 12.4 h: **1.52 times the limit** of 490 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.82, the last long job 0.68, work over the GPUs 0.57, cold bytes out of the origins 0.57, bytes out of the caches 0.52, bytes over the sites' links 0.52.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 7 | 1.41 | 1.41 | 1.41 | 0.00 | 0.80 | 1.29 |
+| Computing (pilots) | 1398 | 1.32 | 1.39 | 1.52 | 0.13 | 0.71 | 1.08 |
+| Uploads (pilots) | 1398 | 1.21 | 1.39 | 1.52 | 0.13 | 0.58 | 1.01 |
+| Deliveries (regions) | 7 | 1.42 | 1.52 | 1.52 | 0.00 | 0.60 | 1.01 |
+
+| Slot time | Up to the 90%, at 1.39 | In the tail |
+|---|---|---|
+| Computing | 57.8% | 0.1% |
+| Computing what was then lost | 3.9% | 0.0% |
+| Starting | 1.7% | 0.0% |
+| On disk | 1.3% | 0.0% |
+| Reading from a cache, over the site's link | 12.8% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 5.7% | 0.1% |
+| Empty: data is elsewhere, and the link has room | 0.2% | 0.1% |
+| Empty: a queued job could run here | 0.9% | 0.0% |
+| Empty: no queued job fits | 0.1% | 0.0% |
+| Empty: no job | 15.5% | 99.7% |
+| Sending outputs, beside the rest | 8.0% | 0.1% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t564-j53 (unsaved, 1 cores, r0) | 1.52 | 0.00 | 0.08 | 0.07 | 0.74 | 0.10 | 0.54 | 0.00 | 0.61 | lost | a fault |
+| t304-j76 (saves, 1 cores, r1) | 1.51 | 0.00 | 0.84 | 0.10 | 0.56 | 0.00 | 0.01 | 0.00 | 0.09 | failed | more work |
+| t1031-j2 (unsaved, 1 cores, r0) | 1.46 | 0.00 | 0.07 | 0.08 | 0.74 | 0.16 | 0.41 | 0.00 | 0.74 | lost | a fault |
+| t879-j9 (unsaved, 1 cores, r1) | 1.43 | 0.00 | 0.93 | 0.02 | 0.36 | 0.01 | 0.10 | 0.00 | 0.02 | lost | more work |
+| t457-j18 (steps, 1 cores, r1) | 1.42 | 0.25 | 1.15 | 0.00 | 0.01 | -0.00 | 0.00 | -0.00 | 0.01 |  | waiting in the queue |
+| t457-j26 (steps, 1 cores, r2) | 1.42 | 0.25 | 1.16 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j11 (steps, 1 cores, r1) | 1.42 | 0.25 | 1.16 | 0.00 | 0.00 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t457-j39 (steps, 1 cores, r3) | 1.42 | 0.25 | 1.15 | 0.00 | 0.01 | -0.00 | 0.00 | -0.00 | 0.01 |  | waiting in the queue |
+| t457-j2 (steps, 1 cores, r3) | 1.41 | 0.25 | 1.16 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t678-j17 (steps, 1 cores, r0) | 1.41 | 0.51 | 0.89 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 44009 | 1.157 s | 28.923 s |
+| First block: from a binding until its program computes | 139630 | 0.611 s | 26.455 s |
+| Commit: from a program's end until its output is committed | 77453 | 0.035 s | 161.090 s |
+
+**The checker's verdict was a failure, because our set-up broke its last look.** We had left the first night's results on the users' machine. Its disk filled 18 s after the night had ended, and the history stops there.
+So the checker reports 1,989 tasks and 68,587 outputs as missing, their delivered copies as unmatched, and eight attempts as not on record. Those attempts' task was last listed during the cut. There was no time to run it again.
+All 77,453 jobs had committed, and 76,473 were delivered. The 26,607 outputs that had been fetched were right, and equal to their delivered copies where they had any. **The other 50,846 were not checked.** It found no violation of P4 or P6.
+
+| One run each | 77101 on `af7ddca3` | 77101 on `1ee7acdb` | 77102 on `d9746009` |
+|---|---|---|---|
+| Finish | 1.45 | **1.52** | **1.73** |
+| The model of that build | 1.35 | 1.37 | 1.54 |
+| The last cold data | 1.43 | 1.41 | 1.37 |
+| Nine tenths of the work | 1.06 | 1.08 | 1.07 |
+| Computing what was then lost | 2.6% | 3.9% | 3.5% |
+| Commits of outputs made during the cut, after it: half, and 90% | 97 s, 319 s | 55 s, 325 s | 62 s, 109 s |
+
+**The old folder shows no gain.** Four jobs ended after 1.42, and two of the last thirty had been given up while their pilots lived. One run cannot tell 1.45 from 1.52.
+The links no longer dip after the election: in its first eleven minutes the regions took in 59 to 87 MB/s, of 91. The model is 10 and 11% early, so its aim of 5% is still missed.
+A typical match took 0.26 and 1.16 s, against 0.03 before, though little slot time was empty for it. We did not find out why.
+
+These two nights and [the smaller runs](lossy-machines.md) took 471 core-hours.
