@@ -132,7 +132,7 @@ func (rd *Reader) askBriefly(ctx context.Context, q question, fetch Fetch) (repl
 	defer timer.Stop()
 	return rd.ask(ctx, q, func(w io.Writer, offset, length int64) error {
 		timer.Stop()
-		if left, fetched = left-time.Since(since), fetched+length; fetched > maxRead {
+		if left, fetched = left-time.Since(since), fetched+length; left <= 0 || fetched > maxRead { // on a busy machine the timer may be late
 			return ErrTooMuch
 		}
 		defer func() { since = time.Now(); timer.Reset(left) }()
