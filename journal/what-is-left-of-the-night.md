@@ -109,6 +109,24 @@ Without that knowledge we guess at 1.25 to 1.27. The way there is in the traces 
 
 The model differs from the dispatcher in small ways when a raced job with an image ends. Its racers never save, and one that resumed an image goes on alone. We did not measure what that is worth.
 
+## On fresh seeds
+
+These are the release's planner (`002624bb`), with the fixes of 5781, 5782 and 5762, on seeds that nothing was tuned on. "Before" is `1b25eaf3`.
+
+| Row | Seeds | Before | After | Worst, before and after |
+|---|---|---|---|---|
+| `real-8k` | 20 from 900001 | 1.47 | **1.35** | 1.74, 1.66 |
+| `real` | 12 from 900001 | 1.46 | 1.43 | 1.89, **2.41** |
+| `long-jobs` | the same | 1.30 | 1.23 | 1.48, 1.38 |
+| `third-night` | the same | 1.39 | 1.41 | 1.56, 1.62 |
+
+No other row moved by more than 0.01. These seeds had been unlucky for the old planner, which took 1.46 and 1.40 on two other sets of twenty, so the gain is probably nearer 0.09 than 0.12. The cap of 5782 changed `real-8k` by +0.002 ± 0.002.
+
+**One night got much worse (5600).** In `tessbench simulate real-night --seeds 900005 --table`, two six-hour jobs with images run on a machine of a third of the usual speed until 2.41. With `f84c8545` they also sat on slow machines, and ended at 1.70.
+From reading the code, a job that has an image may move only within its class, and is never counted as stranded, so nothing starts it afresh if its class has no better machine. That was not confirmed or mended.
+
+Insurance had four faults within an hour of landing (5760, 5761, 5781 and 5782), and peril one that [stopped the leader](bugs/5762-matcher-never-returns.md). The model and the planner's own tests had shown none of them: a second reader and the recorded check on real processes did.
+
 ## Did the planner get worse before this? (5341)
 
 No, or not by 0.04. On seeds 1 to 20, `67c4bacf` took 1.394 and `f84c8545` 1.402 (+0.008 ± 0.014). Their last 20 jobs differ by +0.004 ± 0.007. Only medium tasks had changed, by +0.05 ± 0.01. Nothing was undone.
