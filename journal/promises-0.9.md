@@ -266,3 +266,88 @@ That is the known 5093. In that story 0.8.0 refused the restore, on the word of 
 |---|---|
 | `3b90edd6` | One script hung in its set-up, having passed before. It was not the load: [5682](bugs/5682-sole-leader-never-confirms-its-reads.md), fixed. |
 | `07139703` | 379 pass as written and 25 as copies. Two fail, on 5283 and 5093, and coffea's two were not run. |
+
+## The last check
+
+First, the third check's scripts were run unchanged on `f84c8545`, after a cache's two swapped flags had been fixed. All three runs were sound: 56001 was a live upgrade, 56002 had all faults, and 56003 thin links.
+
+Another model tester, which had written none of tess, then checked the release. It found two faults and fixed them itself, so it is not independent of those fixes. Other models read both. The load from other work was about 70, and 150 for five minutes.
+
+Reading the scripts showed what they did not judge. Raced jobs were left out of P6, and in most runs nearly every job that saved was raced. No link lost packets at random. Nothing was skimmed, no matchmaker was removed, and no fault was planted for pools or old tasks.
+The new runs, named `last`, have the users of `old`, and these too:
+
+| Promise, or change since the third check | Tried by |
+|---|---|
+| A saved program goes on exactly where it was. | A pipeline with a thread, two child processes and a mapped file, under `--auto-save`. Its output is compared with that of an uninterrupted run. |
+| P6, for raced jobs too. | Each tick names the one before it. Wherever a run ends, the line of ticks that committed may be only one save behind it. The limits are the same 9 and 17 ticks. |
+| A skim has each event once and in order. | Parquet and ROOT files, their counts, and a map over them are compared with a plain loop. |
+| Lost packets cost only time. | Both regions lie behind a TUN device with a round trip of 40 ms, which drops 0.2% or 1% of packets. `mixed` has bursts of 10%. A run carried about a million packets. |
+| A last save has two copies, and saves cross regions. | A cache is wiped as soon as a pilot has left on notice. A region loses all its pilots, or all pilots go in turn. |
+| Matchmakers can be removed under load. | The group shrinks to one, commits a job, and grows again. |
+| A damaged manifest costs nothing. | A bit is flipped in its second record, on a matchmaker or a store, mostly with the write-ahead log removed too. |
+| Parked outputs commit once, whole. | A cut-off region makes outputs of 50 bytes to 1.5 MB, and one of its servers is killed as they leave. |
+| A restore gives no file's number twice. | Every store goes back to an old folder. A new file of the same name and size must then give its own bytes, in both regions. |
+
+`saves` has only faults under which P6 holds, and judges it. `mixed`, `ops` and `upgrade` do not. A `last` run fails if one of its main checks had nothing to look at.
+
+**Can the checks fail?** A script spoils one field of one event at a time, some 25,000 times for two records. All 95 kinds of check in `last` failed for some planted fault, as did all 81 in `old`, and the 51 in `ops`, `room` and `reclaim`.
+In the final round's records 95 of 96 did. The other, on resumed pipelines, had failed in the earlier trial.
+
+### Found
+
+- [5760 and 5761](bugs/5760-racer-with-images-goes-on-alone.md): a raced job with `--auto-save` lost work without bound, against P6. One limit is left, and the page of promises states it.
+- [5762](bugs/5762-matcher-never-returns.md): the leader's planner looped for ever, and the grid stood still.
+
+Neither lost an output or gave a wrong answer.
+
+### The first round
+
+| Run | Seed | Commit | Tasks | Result |
+|---|---|---|---|---|
+| `saves`, `old upgrade`, `all`, `ops` | 57001 to 57004 | `d9746009` | 1,091 | Sound |
+| `last saves`, 1% | 57005 | `d9746009` | 157 | Two mistakes of the tester's. Its reader of Parquet did not work with this pyarrow, and the check counted a racer that gave way beside a live rival (1, below). |
+| `last ops` | 57006 | `d9746009` | 409 | That reader again. The script also waited for `grid --check` with two matchmakers, which rightly fails. |
+| `last mixed`, 0.2% | 57007 | `d9746009` | 254 | That reader again. Otherwise sound. |
+| `last saves`, 1% | 57005 | `d9746009` | 166 | **5760** |
+| `last ops`; `last upgrade`, 0.2%; `last mixed`, 1% | 57006, 57008, 57009 | `d9746009` | 813 | Sound |
+| `last saves`, with pilots going in turn | 57010 | `91999f57` | 138 | **5760 and 5761** |
+| the same | 57010 | a draft of the fix | 155 | A job lost 10 ticks where 9 are allowed. Its dead pilot kept its lease, and a racer finished first (2). |
+| `last saves`, 1% | 57005 | that draft | 127 | No promise was broken, but no pipeline had committed on a second pilot, so it failed for lack of evidence (3). |
+| both again | 57010, 57005 | `203ca314`, before a rebase | 359 | Sound. The second ran for 90 s in place of 70, with pilots going in turn too. |
+| `reclaim` | 57011 | the same | 241 | Sound |
+| `room` | 57012 | the same | 316 | The check of priorities blamed a job that was bound before the higher task was sent (4). The same record passes the corrected one. |
+| The first eight runs of the final round, but for `room` | 57021 to 57028 | `203ca314` | 2,050 | Sound |
+| `room` | 57027 | `203ca314` | 225 | **5762**, and one refusal that is the known 3524 |
+| `room` | 57027 | with the fix of 5762 | 515 | Four such refusals. Otherwise sound. A seed does not fix the timing, so only the fix's own test proves it. |
+
+Two more starts ended at once, since the draft had not compiled. The checks were corrected in four ways:
+
+1. A racer may give up its lead while its rival runs on, as the design says. A second model found the first form of this too loose, since it did not ask whether the rival lived, and let any later attempt make up for the loss.
+   Now the rival must live, or one of the next two attempts must take the lead up. Seven kept records were judged again, with the same verdicts.
+2. A grid's first leader lets no lease run out for a minute, so the runs now begin with an election. No limit changed.
+3. A pipeline counts as resumed if `tess why` says that the attempt which committed went on from a save.
+4. No job of a lower priority may start after the higher task was acknowledged, and before all of that one's jobs have started. The second model found this as strict.
+
+Nobody else has read the second and third.
+
+### The final round
+
+All ten runs were of `002624bb`, which has every fix. Each was made once.
+
+| Run | Seed | Tasks | Result |
+|---|---|---|---|
+| `last upgrade` from 0.8.0, 0.2% | 57101 | 304 | Sound |
+| `last ops`: 4 restores and one from old folders, 4 shrinkings, 4 damaged manifests | 57102 | 361 | Sound. 68 handouts committed. |
+| `last mixed`, 1%, with old and empty disks | 57103 | 281 | Sound |
+| `last saves`, 1% | 57104 | 260 | Sound. At 157 ends of runs, no job was over 8 ticks behind, which is one interval. |
+| `all`, with power cuts and full disks | 57105 | 231 | Sound |
+| `reclaim` | 57106 | 312 | Sound. Each region fetched each block once. |
+| `room` | 57107 | 383 | Three refusals over quota, which are the known [3524](bugs/3524-send-is-refused-over-quota.md). Otherwise sound. |
+| `thin` | 57108 | 498 | Sound. Its tiny caches fetched 1.9 and 2.1 times the distinct blocks. |
+| `old ops`, with `--backup-only` and a key's retirement | 57109 | 360 | Sound |
+| `last saves`, with pilots going in turn | 57110 | 301 | Sound, at 197 ends |
+
+They had 106 skims, 267 maps in pools, and 90 saved pipelines, of which 29 committed from an image.
+
+**Not judged.** All pilots were of one class, so no image was refused, and the limit that 5761 leaves was read and not tried. No request of the final round was refused for overload, so P5 rests on the other tests.
+P6 is not judged across cuts, nor with states of over 50 MB. Only `reclaim` judges P4, and it has no lossy link.

@@ -9,6 +9,8 @@ The new rule made a preempted job in peril urgent whether or not it was outranke
 
 **Fix.** No job that is outranked is urgent. The condition now guards all the ways to be urgent, and not one of them.
 
+The matcher also now binds a job that comes first however often it is posted again, so no other such disagreement can loop.
+
 **What is left.** A leader whose planner never returns keeps its place, since it still answers its followers. Only a restart ends that.
 
 **Test.** `TestAPreemptedJobInPerilYieldsToItsUsersHigherPriority`, which hangs in the same loop without the fix.
