@@ -209,7 +209,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Where the promises fall short of the first aims](aims-and-promises.md)
 - [What the checker's warnings were](warnings.md)
 - [Figures up to release 0.4](figures-0.4.md)
-- [Figures from release 0.5 to the early builds of 0.7](figures-0.7.md)
+- [Figures from releases 0.5 to 0.7](figures-0.7.md)
 - [Checking what users and operators do while nodes fail](users-check.md)
 - [The test suite on two cores, and the faults that overlap found](test-suite.md)
 - [The heavy night: its scenarios, its model, and where its time goes](heavy-night.md)

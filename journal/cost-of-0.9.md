@@ -112,3 +112,57 @@ Nobody had run `control` at its full size on 0.9. Release 0.8.0 and `f84c8545` r
 A profile of the arrival had a quarter of the leader's time in Go's HTTP/2 server, which looks through all of a connection's open calls for each frame. That was an effect, and not the cause.
 Each pilot's entry derived the grid's keys afresh, which was cheap while they were HMACs, and since [signatures](granted-rights.md) costs as much as signing. So entries came in faster than they left, and piled up on the benchmark's twelve connections.
 The keys are now derived once for each state of the registry. With 300,000 pilots on a crowded machine, the arrival took 50 s before, 35 and 25 s after, and 17 s on 0.8.0, in one run each. One signature for each pilot is left.
+
+## The last measurement before the release
+
+The manual's figures for replays came from `1b25eaf3`, which had [a bug that slowed caches' fetching](hours.md#a-blind-test-four-of-five). So release 0.8.0 and `203ca314` ran in turn on a 32-core EPYC VM, on fresh seeds and with no warm-up.
+Each run replayed `night` and `stampede` side by side, with [the commands above](#a-later-build-on-nights-and-stampedes), and then ran `control` at its full size for at most 170 s. These are all six runs, and none was repeated. A cell has 0.8.0 and then the new build.
+
+| The whole run | First | Second | Third |
+|---|---|---|---|
+| Seconds for which the cores waited for the host | 3,410, 2,228 | 329, 81 | 16, 3 |
+| Seconds for which they worked | 3,920, 5,062 | 4,440, 4,755 | 4,296, 4,323 |
+
+**The host starved the first pair, and nothing in it finished.** After 162 s, 0.8.0 had committed 335 of `night` 7741's 986 jobs and 305 of the stampede's 893. Our time limit ended both replays before they wrote a report.
+The new build had committed 783 and 639 at the limit of 170 s, in 322 and 1,304 pieces. Its servers took 262 and 230 CPU seconds, and its pilots and jobs 1,798 and 1,645. The machine was saturated for 95% of the time.
+Its checker failed both for the jobs that were still queued, and for nothing else. The host withheld more from 0.8.0, so this is no gain. But it shows that 0.8.0 also collapses when it is starved, [as 0.9 did beside the peer](peer-twelve-nights.md#what-stands-in-the-way).
+
+| | `night` 7742 | 7743 | `stampede` 7742 | 7743 |
+|---|---|---|---|---|
+| Finish over the bound | 1.156, 1.126 | 1.188, 1.109 | 1.685, 1.706 | 1.535, 1.458 |
+| Seconds until 90% was done | 81, 77 | 76, 75 | 90, 87 | 95, 99 |
+| Stalled share, in % | 7.7, 4.5 | 4.1, 3.9 | 8.6, 5.5 | 4.9, 5.1 |
+| MB into the regions | 50, 49 | 48, 48 | 77, 80 | 88, 81 |
+| Pieces | 284, 1,290 | 298, 1,321 | 1,508, 2,328 | 2,059, 2,073 |
+| CPU seconds of pilots and their jobs | 514, 447 | 376, 353 | 539, 466 | 447, 406 |
+| Of matchmakers | 96, 101 | 94, 94 | 132, 131 | 139, 118 |
+| Of relays | 19, 22 | 17, 20 | 26, 30 | 27, 25 |
+| Of caches | 67, 54 | 68, 56 | 86, 72 | 72, 55 |
+| Of stores | 19, 16 | 17, 14 | 23, 19 | 24, 17 |
+| Of origins | 9, 11 | 8, 10 | 9, 12 | 8, 11 |
+| **New over old, for all of those** | 0.90 | 0.94 | 0.90 | 0.88 |
+
+None of these eight broke a promise, gave a warning or ran a finished piece again, and both builds committed the same number of jobs. The host disturbed 0.8.0 more on 7742, which flatters the new build there.
+One stampede ended 1% later and the other 5% sooner. With [four more pairs](what-a-piece-costs.md#stampedes-on-fresh-seeds), that leaves no sign that small stampedes end later than 0.8.0's, but six pairs could hide a few percent.
+
+| `control`, with a million pilots | Seed 9411 | 9412 | 9413 |
+|---|---|---|---|
+| Seconds until every pilot had a job | Over 140 for both | 78, 87 | 67, 67 |
+| Commits a second | Not reached | 15,335, 6,873 | 18,895, 13,565 |
+| Median latency of a match, ms | | 50, 59 | 28, 32 |
+| Its latency at p99, ms | | 312, 500 | 195, 170 |
+| `tess status` at p99, ms | | 50, 24 | 48, 32 |
+| The leader's highest memory, GB | | 7.93, 7.82 | 8.04, 8.12 |
+
+Pilots now arrive about as fast as on 0.8.0. The quiet pair commits 28% less, as the quiet pair before the fix did (26%), and as [the log's rule](log-rule.md) would suggest.
+**The 6,873 is unexplained.** The cores waited for the host only 81 s in that whole run, though we do not know when, and the rate is measured for just ten seconds. It was not profiled.
+
+### Trivial jobs
+
+`taskset -c 0-11 tessbench jobs --jobs 10000 --repeats 1` ran in turn on such a VM, with 0.8.0 and then `f84c8545`. The host disturbed the first and last pairs. In the quiet one, the new build ran 16% fewer jobs a second.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Jobs a second | 1,155, 1,793 | 1,972, 1,649 | 1,366, 1,070 |
+| From submission to the program's start, ms | 62, 42 | 47, 53 | 78, 59 |
+| The pilot's CPU for a job, ms | 4.7, 3.1 | 3.0, 3.4 | 4.2, 4.6 |

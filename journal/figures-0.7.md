@@ -1,4 +1,4 @@
-# Figures from release 0.5 to the early builds of 0.7
+# Figures from releases 0.5 to 0.7
 
 These tables stood in the manual at commit `c25c5c1c`. They are kept as they were written, for their commits, their comparisons with older builds, and the measurements that the manual has no room for.
 [Performance](../docs/reference/performance.md) has the main figures of today, and [another entry](figures-0.4.md) has those up to release 0.4.
@@ -476,3 +476,157 @@ Each cell has the mean finish over the bound, the worst in brackets, and the mea
 On `heavy-night`, medium tasks take 4.0 times as long as under ideal fair share, on seeds from 18101, and 3.2 times at 8,000 slots. The aim is 1.4, but they [wait mostly for caches and links](late-regions.md#medium-tasks-on-the-heavy-night), which that ideal leaves out.
 At full size, two seeds of three meet the aim. Release 0.6 took 2.98 times the bound there. One such run takes about 55 minutes and 15 GB.
 The third night misses its aim. Its bound is an hour shorter, while [links and caches stay nearly as full](full-size.md#the-third-night).
+
+## What left the manual with 0.9
+
+These stood in the manual until it was cut down to the figures of 0.9. They are as they were written, so some repeat the tables above. **0.7 (earlier)** means a build before the one that was released.
+
+### Replayed nights
+
+`tessbench generate NAME SEED DIR && tessbench replay DIR --out OUT --work /dev/shm/w` runs every server and pilot as a process, over shaped links, and checks every promise.
+These are medians at 1,000 slots on release 0.5, of five seeds from 9101 for the first column and four for the second. No run broke a promise.
+
+| | `night` | `night --divisible 0.7` | Aim |
+|---|---|---|---|
+| Finish over the bound | 1.28 (1.24 to 1.30) | 1.24 (1.22 to 1.27) | 1.25 and 1.18 |
+| Share of bound slots' time that was stalled | 2.9% | 6.2% | 1% |
+| Bytes over the links, as a share of bytes read | 2.3% | 2.3% | 3% |
+| Large tasks' time over ideal fair share | 1.51 | 1.89 | 1.5 |
+| A small task's extra wait, at p99 | 6.5 s | 12.8 s | 18 s, which is one job |
+
+Both aims for the finish are missed. Three of the divisible nights saturated the machine's cores for part of the time, which probably explains their stalls.
+
+### Three nights beside the peer
+
+The same nights ran on [a real HTCondor pool with an XCache in each region](../docs/reference/benchmarks.md#on-htcondor-and-xcache). tess finished each of them sooner, but moved more bytes.
+It lost about half as much time over the bound, where the aim is a third.
+
+| Scenario and seed | Finish over the bound: tess | Peer | Small tasks' wait at p99: tess | Peer | MB over the links: tess | Peer |
+|---|---|---|---|---|---|---|
+| `night` 14001 | 1.44 | 2.01 | Not kept | 441 s | 545 | 356 |
+| `stampede` 14002 | 1.75 | 2.56 | 37 s | 519 s | 705 | 534 |
+| `reclaim-wave` 14003 | 1.49 | 1.89 | 52 s | 268 s | 560 | 360 |
+
+Each is one run at 500 slots, generated with `--scale 0.5 --regions 12 --length 2 --data 0.25`. An earlier build of 0.7 had 32 cores and the peer had 16, and neither was short of them.
+A fourth run of tess, on 16 cores of a crowded host, [collapsed](overload.md) and did not finish.
+
+### The ordeal on separate machines
+
+Each of these is one run of the scenario `ordeal`, with real power cuts and partitions. [Another entry](machines.md) has the method.
+
+| Machines | Slots | Jobs | Promises broken | Finish over the bound | Release |
+|---|---|---|---|---|---|
+| 1,000 | 5,294 | 35,031 | 0 | 1.48 | An earlier build of 0.5 |
+| 256 | 1,100 | 7,543 | 0 | 1.25 | 0.5 |
+
+### An analysis
+
+`python examples/benchmark/speed.py WORK` times a dimuon analysis that reads a quarter of each file, from submission to the result in hand. Everything shares 16 cores, the caches are warm, and every histogram is compared bin for bin.
+"Plain" is 16 local processes with equal shares and no batch system. These are from release 0.5, and vary by 10 to 20%. The large files had two runs.
+
+| | 100 files of 20 MB | 4 files of 2 GB |
+|---|---|---|
+| RDataFrame in C++ (ROOT 6.38), plain | 2.47 s | 5.18 s |
+| RDataFrame with `tess submit --entries --stay-up --stream` | 2.74 s | 5.56 s |
+
+A PyROOT script compiles for seconds in every range. Over four files of 20 MB (`examples/benchmark/ranges.py`, busy), `--entries --stay-up` takes 1.34 times the CPU of plain processes on four slots, against an aim of 1.3.
+On ten slots it takes 5.8 times, since the jobs are cut up for the idle ones. Release 0.6 took 3.0 and 7.6 times.
+
+### Trivial jobs on 0.5 to 0.7
+
+`taskset -c 0-11 tessbench jobs --jobs 10000` runs `/bin/true` on 64 slots. The whole grid has 12 cores, with three matchmakers, fsync, isolation and two copies of each output.
+
+| | 0.7 | 0.6 | 0.5, which traced nothing | Aim |
+|---|---|---|---|---|
+| Jobs a second | 1,614 (1,501 to 1,729) | 851 (850 to 861) | 1,931 (1,892 to 2,054) | 4,000, [missed](cost-of-a-job.md#what-bounds-it) |
+| From `tess submit` to the program's start | 46 ms (45 to 58) | 51 ms (48 to 56) | 50 ms (47 to 53) | 50 ms |
+| CPU for a job, on the pilot | 3.6 ms | 5.6 ms | 3.0 ms | |
+| CPU for a job, in the servers | 3.0 ms | 6.2 ms | 2.6 ms | |
+
+On three cores of a busy machine, tess ran 409 jobs a second and started one in 55 ms. Slurm (`peers/slurm.sh`), in turn with it, ran 30 and took 1.9 s.
+HTCondor (`peers/htcondor.sh`) ran 8 and took 169 ms, but its 128 jobs may be too few to show its best rate.
+
+### Commands on 0.6 and 0.7
+
+`taskset -c 0-11 python examples/benchmark/commands.py WORK TESS...` runs these on a grid of 64 slots. All three aims are [missed](cost-of-a-command.md).
+
+| Command | 0.7 | 0.6 | Aim |
+|---|---|---|---|
+| `submit --wait` of one job | 38 ms (36 to 43) | 290 ms (289 to 291) | 30 ms |
+| `get` of 20,000 jobs, which syncs each file | 3.7 s (3.6 to 3.8) | 5.3 s (4.6 to 5.8) | 1.9 s |
+| `dataset add` of 200,000 files | 4.2 s (4.2 to 4.8) | 6.4 s (6.4 to 6.9) | 3.8 s |
+| `submit --count 1000000` | 0.39 s (0.36 to 0.42) | 0.25 s (0.24 to 0.32) | |
+
+### Traced programs
+
+Each job was timed from inside, with and without `--env TESS_TRACE=0`, on an earlier build of 0.7 and a busy machine. These are medians of five to nine runs, which vary by 10% or more.
+
+| Job | Untraced | Traced |
+|---|---|---|
+| uproot, 90 million events | 33.8 s | 32.9 s |
+| RDataFrame, 4 million events and a skim | 8.8 s | 8.6 s |
+| `zcat \| awk \| grep`, 5 million lines | 0.9 s | 1.6 s |
+| `/bin/true` 500 times, from a shell | 0.5 s | 1.0 s |
+
+### Reclaims in real time
+
+`tessbench replay internal/bench/replay/testdata/real-time-reclaims --out OUT` interrupts jobs that have 100 MB of state, with the default settings and a slot always free.
+This is one run of release 0.5 on four cores, with the median and range of seven jobs in each row.
+
+| The machine | Work lost | The job is bound again after |
+|---|---|---|
+| Gives 30 s of notice | None | 0.7 s (0.6 to 1.0) |
+| Is killed | 141 s (21 to 260) | 30.3 s (30.1 to 30.5) |
+| Freezes | 154 s (35 to 274) | 47 s (38 to 54) |
+
+### Disks, links and uploads
+
+On release 0.7, `tessbench cache cost --data 2GiB --readers 16 --cores 20 --dir /dev/shm` took 3.9 CPU seconds a gigabyte to fill a cache and serve it once, and 1.6 at the origin. Both miss their aims.
+
+On release 0.7, a modelled hard disk of 200 MB/s gives 64 readers 170 MB/s, where release 0.6 got 37. The aim is 160.
+
+| Measure | Result | Command | Release |
+|---|---|---|---|
+| Share of a 100 Mb/s link of 150 ms that staging fills | 96% | `unshare -rn tessbench cache stage --link-rates 12500000` | 0.5, busy |
+| 16 readers from a disk that gives 4.2 GB/s | 3.5 GB/s (3.0 to 3.6) | `tessbench cache disk` | 0.4 |
+| 2,000 readers of one file, from four caches of one core | 7.2 GB/s (6.8 to 7.2) | `tessbench cache crowd` | 0.4 |
+| A cache's memory for 50 TB of whole files, in one run | 84 MB | `go test -run - -bench LargeIndex -benchtime 1x ./internal/data/blockstore` | 0.7 (earlier) |
+| The same for 50 TB in scattered runs of 64 KiB | 3.9 GB | The same | 0.7 (earlier) |
+| Uploads of 200 bytes, with both copies synced | 13,600 a second | `go test -run - -bench Upload -benchtime 2s ./internal/data/store` | 0.5 |
+| Uploads of 64 MiB | 1,280 MB/s (765 to 1,346) | The same | 0.5 |
+
+The journal has the [CPU for each gigabyte](byte-path.md), [hard disks and flash](cache-disks.md), [sparse reads](fetching-ahead.md) and [transfers across 150 ms](distance.md).
+
+### A million pilots, and losing the leader
+
+`tessbench control` runs three real matchmakers and real relays, with TLS and replication, under simulated pilots, users and caches.
+These used `--pilots 1000000 --queued 10000000 --relays 1 --connections 1000 --duration 10s`, with the grid's folder in memory.
+A match's latency runs from a pilot's report to its next binding, and includes the commit.
+
+| A million pilots, ten million jobs queued | 0.7 | 0.6 | Aim |
+|---|---|---|---|
+| Commits a second | 21,700 (21,700 to 25,600) | 16,200 (13,100 to 16,900) | 25,000, missed in two runs |
+| Time until every pilot has a job | 54 s (50 to 55) | 62 s (60 to 111) | |
+| Median latency of a match | 19 ms (16 to 26) | 91 ms (90 to 96) | |
+| Latency at p99 | 145 ms (107 to 227) | 139 ms (134 to 386) | 50 ms, missed |
+| `tess status` at p99 | 38 ms (30 to 60) | 6 ms (5 to 25) | |
+| The leader's highest memory | 8.17 GB (7.97 to 8.19) | 9.53 GB (9.24 to 9.84) | 8 GB, missed in two runs |
+
+With `--pilots 250000 --queued 400000`, release 0.5 committed 27,200 jobs a second (23,600 to 27,500), with a latency at p99 of 57 ms (56 to 146).
+
+`--outages kill,pause,cut` takes the leader away at 10,000 jobs a second. These are the seconds until pilots see a commit again, on release 0.4 and 16 cores. The aim is 3.
+
+| Pilots | Killed | Paused | Cut off |
+|---|---|---|---|
+| 250,000 | 1.9 (1.7 to 2.0) | 1.9 (1.7 to 2.0) | 1.8 (1.6 to 2.0) |
+| 20,000 | 0.4 (0.3 to 0.6) | 1.4 (1.4 to 1.8) | 1.5 (1.2 to 1.6) |
+
+`--failover` kills the leader at that rate and waits for the backlog. These used `--pilots 500000 --queued 5000000 --relays 1 --connections 1000 --duration 2s`.
+
+| Seconds from the kill, with 500,000 jobs running | 0.7 (earlier) | 0.6 | Aim |
+|---|---|---|---|
+| Commits resume | 2.2 (2.1 to 2.2) | 3.1 (2.7 to 3.3) | 3 |
+| The backlog is gone | 9.9 (9.9 to 13.4) | over 30 | 10, missed in one run |
+| Every pilot is known | 14.5 (14.3 to 17.0) | | |
+
+Over `--nights 30`, with 60 million jobs on an earlier build of 0.5, the leader's memory stayed under 1.3 GB and its disk under 3.5 GB.

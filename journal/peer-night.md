@@ -86,7 +86,7 @@ In virtual time, tess takes 1.70 on that night with `1212e71f`, and 1.90 with a 
 
 ## One race, which tess did not finish
 
-[Performance](../docs/reference/performance.md#beside-htcondor-and-xcache) has the method and figures for seed 14001. The peer took 2.01 times the bound, with every result right. It kept about nine slots in ten in use until 240 s, and under half from 360 s on.
+[The figures of 0.7](figures-0.7.md#beside-htcondor-and-xcache) have the method and figures for seed 14001. The peer took 2.01 times the bound, with every result right. It kept about nine slots in ten in use until 240 s, and under half from 360 s on.
 
 tess had committed 254 jobs at 81 s, 579 at 242 s and 581 at 740 s. Its jobs stalled for 69% of their slots' time, and its links carried 963 MB with a worst refetch ratio of 1.006.
 Its report calls the machine a bottleneck, but cores that are merely slow would hardly stop all commits while over eleven of them stay busy. The guess is that tess collapses under this load and does not recover.
