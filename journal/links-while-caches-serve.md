@@ -86,3 +86,14 @@ At 2,004 slots the leader used 1.6 cores, of which its planning loop took 0.14. 
 
 It now charges a replay two blocks for each file's description, and `--goodput` takes the share of a link that plain TCP gets, which was 0.9. Neither changes a scenario's own figures: real files are 200 times larger, and the bound counts files' bytes.
 [Where the time goes](where-the-time-goes.md#with-links-that-fill) has the runs of 8,008 slots.
+
+## A test that still fails now and then (5602)
+
+`TestALinkIsFilledThoughItsCachesRequestsAreSlowToGetOut` failed once in CI, in 1 of 25 further runs, and in 1 of 60 on `f84c8545`. It demands 0.6 of the link, and the two failures that were kept used 0.55 and 0.56.
+These are tenths of the link's rate, every two seconds, in the fastest and slowest of 30 runs:
+
+    3 2 4 7 7 7 8 9 9 10 8 8 9 9 9 8 9 10 10 9 10 9 7 7 9 6
+    3 2 4 9 6 3 8 9 9 9 10 5 9 10 10 7 5 9 3 3 3 5 7 4 4 4 4 4 4 5 5 5 5 6 1
+
+Every slow run falls to between 0.3 and 0.5, and then climbs by about a tenth in eight seconds. We take that to be one cache that is left with files, whose window was fitted to its share of the link and grows slowly. The caches were not watched one by one.
+The mend would be a window that grows faster while the link has no queue. It was found too near the release to change how links are filled, and the test is as it was.
