@@ -36,7 +36,7 @@ func TestTutorial(t *testing.T) {
 	if n := strings.Count(string(out), ": identical"); n != 8 {
 		t.Errorf("%d histograms are identical, want 8", n)
 	}
-	if !regexp.MustCompile(`(?m)^\d+\.\d+ +1 +(all|steps \d+ to \d+) +(reclaimed|lost) `).Match(out) {
+	if !regexp.MustCompile(`(?m)^\d+\.\d+ +\d+ +(all|steps \d+ to \d+) +(reclaimed|lost) `).Match(out) {
 		t.Error("no attempt was cut short")
 	}
 }

@@ -14,6 +14,7 @@ func TestAMountThatHoldsWhatAnEndedPilotHasLeftIsRefused(t *testing.T) {
 	if !inOwnNamespaces(t) {
 		return
 	}
+	must(t, unix.Mount("records", recordsIn, "tmpfs", 0, "")) // this process takes itself for root, whose records it cannot write
 	scratch := open(t)
 	put(t, scratch+"/token", "secret")
 	ended, err := New(Config{Dir: scratch + "/a/b/c/d/e/cells", Private: scratch + "/a/b/c/d/e", Hide: []string{scratch + "/token"}})
