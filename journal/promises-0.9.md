@@ -351,3 +351,8 @@ They had 106 skims, 267 maps in pools, and 90 saved pipelines, of which 29 commi
 
 **Not judged.** All pilots were of one class, so no image was refused, and the limit that 5761 leaves was read and not tried. No request of the final round was refused for overload, so P5 rests on the other tests.
 P6 is not judged across cuts, nor with states of over 50 MB. Only `reclaim` judges P4, and it has no lossy link.
+
+### On the release's code
+
+One condition in the reader of ROOT files changed after that round. So the author of that change ran the checker's eight scripts again, unchanged, on `4b1069c8` with seeds 57201 to 57208.
+Seven had no violation. `room` had two refusals over quota of tasks with `--send`, which are the known 3524. The earlier testers' 408 scripts, on `002624bb`, gave the same results as above.

@@ -122,6 +122,8 @@ These are the release's planner (`002624bb`), with the fixes of 5781, 5782 and 5
 
 No other row moved by more than 0.01. These seeds had been unlucky for the old planner, which took 1.46 and 1.40 on two other sets of twenty, so the gain is probably nearer 0.09 than 0.12. The cap of 5782 changed `real-8k` by +0.002 ± 0.002.
 
+[At the full size](where-the-time-goes.md#the-full-size-with-peril-and-insurance), two fresh nights took 1.43.
+
 **One night got much worse (5600).** In `tessbench simulate real-night --seeds 900005 --table`, two six-hour jobs with images run on a machine of a third of the usual speed until 2.41. With `f84c8545` they also sat on slow machines, and ended at 1.70.
 From reading the code, a job that has an image may move only within its class, and is never counted as stranded, so nothing starts it afresh if its class has no better machine. That was not confirmed or mended.
 

@@ -252,6 +252,64 @@ Times without a unit are over the limit.
 
 **The links ended at 1.13, and a dozen jobs made the other 0.45.** Nine of the last ten could not save, took seven to twelve times their task's usual work, and so had been put on machines that could be taken back.
 
+## The full size with peril and insurance
+
+These three ran side by side for an hour, on the planner of `99760149`. That lacks the [later cap](what-is-left-of-the-night.md#what-was-built) on insuring reclaimable machines, which was never tried at this size.
+
+| Seed | Finish | The links' end | Medium tasks | The worst-served user | |
+|---|---|---|---|---|---|
+| 900401 | 1.42, from 1.58 | 1.18 | 2.8 | 17 | One rule was made from this night's last jobs, so it is not fresh. |
+| 900402 | 1.43 | 1.12 | 2.6 | 28 | |
+| 900403 | 1.43 | 1.14 | 2.4 | 1,374 | That user's wait was not traced. |
+
+**The aim of 1.2 is missed, and no gain is shown on a fresh seed at this size:** an older planner took 1.36 on another. With sixty times the jobs of `real-8k`, some six-hour job always meets a fault late. This is seed 900402.
+
+4945757 jobs on 500000 slots took 41620 s, which stands for 11.6 h: **1.43 times the limit** of 29095 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.85, the last long job 0.69, bytes out of the caches 0.65, bytes over the sites' links 0.65, work over the GPUs 0.59, cold bytes out of the origins 0.53.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 20 | 1.11 | 1.11 | 1.12 | 0.01 | 0.63 | 1.01 |
+| Computing (pilots) | 15885 | 1.01 | 1.09 | 1.43 | 0.34 | 0.60 | 0.95 |
+| Uploads (pilots) | 15885 | 0.98 | 1.05 | 1.43 | 0.38 | 0.51 | 0.88 |
+| Deliveries (regions) | 16 | 1.22 | 1.37 | 1.43 | 0.06 | 0.53 | 0.94 |
+
+| Slot time | Up to the 90%, at 1.09 | In the tail |
+|---|---|---|
+| Computing | 78.3% | 0.1% |
+| Computing what was then lost | 3.1% | 0.0% |
+| Starting | 0.6% | 0.0% |
+| On disk | 0.0% | 0.0% |
+| Reading from a cache, over the site's link | 4.8% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 3.0% | 0.1% |
+| Empty: data is elsewhere, and the link has room | 0.0% | 0.0% |
+| Empty: a queued job could run here | 0.3% | 0.0% |
+| Empty: no queued job fits | 0.3% | 0.0% |
+| Empty: no job | 9.5% | 99.8% |
+| Sending outputs, beside the rest | 1.1% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t2699-j445 (unsaved, 1 cores, r3) | 1.43 | 0.06 | 0.07 | 0.00 | 0.60 | 0.06 | 0.64 | 0.00 | 0.45 | outrun | a fault |
+| t4212-j264 (saves, 1 cores, r15) | 1.41 | 0.00 | 0.63 | 0.01 | 0.71 | -0.00 | 0.06 | 0.00 | 0.65 | lost, program, stopped, program, stopped | waiting in the queue |
+| t8151-j353 (unsaved, 1 cores, r15) | 1.38 | 0.00 | 0.37 | 0.03 | 0.60 | 0.08 | 0.30 | 0.00 | 0.57 | lost, program | a fault |
+| t5222-j434 (unsaved, 1 cores, r11) | 1.37 | 0.00 | 0.12 | 0.00 | 0.74 | -0.03 | 0.54 | 0.00 | 0.74 | reclaimed, outrun | a fault |
+| t2926-j66 (saves, 1 cores, r4) | 1.36 | 0.00 | 0.18 | 0.01 | 0.75 | 0.18 | 0.26 | 0.00 | 0.74 | lost, stopped | a fault |
+| t8803-j362 (saves, 1 cores, r4) | 1.36 | 0.00 | 0.48 | 0.01 | 0.75 | -0.07 | 0.21 | 0.00 | 0.13 | stopped, outrun | more work |
+| t1427-j151 (saves, 1 cores, r4) | 1.34 | 0.00 | 0.30 | 0.01 | 0.80 | 0.09 | 0.14 | 0.00 | 0.05 | stopped, lost, stopped | more work |
+| t248-j254 (saves, 1 cores, r3) | 1.33 | 0.00 | 0.00 | 0.00 | 0.75 | 0.29 | 0.29 | 0.00 | 0.56 | outrun | a fault |
+| t917-j146 (saves, 1 cores, r0) | 1.33 | 0.00 | 0.13 | 0.03 | 0.74 | 0.04 | 0.38 | 0.00 | 0.72 | lost, stopped, reclaimed | a fault |
+| t870-j82 (saves, 1 cores, r0) | 1.33 | 0.00 | 0.05 | 0.05 | 0.75 | 0.06 | 0.42 | 0.00 | 0.74 | lost | a fault |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 3479672 | 0.000 s | 0.000 s |
+| First block: from a binding until its program computes | 7945051 | 16.136 s | 977.389 s |
+| Commit: from a program's end until its output is committed | 4945757 | 2.305 s | 16.136 s |
+
 ## The questions for many machines, written before the runs
 
 One machine replays about 1,100 slots, and only saturated. The model is the only thing that has run `real-night` at a size where its links, and not a few jobs, set the finish.
