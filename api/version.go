@@ -27,7 +27,7 @@ func TooOld(what string) error {
 }
 
 // Vocabulary is the last addition to the matchmakers' log that this build knows. Package queue names them.
-const Vocabulary = 11
+const Vocabulary = 12
 
 // Version is the release and, if the build recorded it, the commit.
 func Version() string {

@@ -22,7 +22,7 @@ func TestExactUsageAddsUpTheAttemptsThatEndedInAPeriod(t *testing.T) {
 	g.queue.nowMs.Store(zero)
 	tasks := g.submit(users, jobs)
 	g.runDay(0, map[uint64]float64{tasks[0]: 1}) // by the rules of release 0.8
-	must(g.Log.Propose(t.Context(), queue.Tag, queue.EncodeRuled()))
+	must(g.Log.Propose(t.Context(), queue.Tag, queue.EncodeMended()))
 
 	ran := make([]*api.UsageRow, jobs) // one a minute
 	for job := 1; job < jobs; job++ {

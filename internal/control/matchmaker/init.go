@@ -44,7 +44,7 @@ func Init(dir, name, address string, layout *api.Layout) (state *registry.State,
 	if err != nil {
 		return nil, "", err
 	}
-	_, err = replica.Bootstrap(newMachines().config(dir, name, address), cmd, replica.Command{Tag: queue.Tag, Data: queue.EncodeRuled()}, logtail.Founding())
+	_, err = replica.Bootstrap(newMachines().config(dir, name, address), cmd, replica.Command{Tag: queue.Tag, Data: queue.EncodeMended()}, logtail.Founding())
 	return state, token, err
 }
 

@@ -150,11 +150,11 @@ func upgradeCommand() replica.Command {
 	return replica.Command{Tag: queue.Tag, Data: queue.EncodeUpgrade()}
 }
 
-// shutOutOld raises the state's format once every member knows of the stores' roster. One that led without it would count every store.
+// shutOutOld raises the state's format once every member is of this release. From then on no older one can lead by the older rules.
 func shutOutOld(ctx context.Context, log *replica.Replica, q *queue.Queue, known func(uint32) bool) {
-	for tries := 1; q.Needed() < queue.Ruled && dial.Pause(ctx, tries, time.Second) == nil; tries++ {
-		if known(queue.Ruled) {
-			_, _ = log.Propose(ctx, queue.Tag, queue.EncodeRuled()) // the loop sees whether it took effect
+	for tries := 1; q.Needed() < queue.Mended && dial.Pause(ctx, tries, time.Second) == nil; tries++ {
+		if known(queue.Mended) {
+			_, _ = log.Propose(ctx, queue.Tag, queue.EncodeMended()) // the loop sees whether it took effect
 		}
 	}
 }

@@ -9,6 +9,8 @@ const (
 	Oldest = 10 + iota
 	// Ruled is all that past08 names, and what the catalogue, the registry and the log's copy have gained since release 0.8.
 	Ruled
+	// Mended is all that past09 names, and what the catalogue, the registry and the log's copy have gained since release 0.9.
+	Mended
 )
 
 // Needed is the last addition that a member must know to open the records at all.
@@ -16,6 +18,8 @@ func (q *Queue) Needed() uint32 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch q.counters.GetVersion() {
+	case formatPast09:
+		return Mended
 	case formatPast08:
 		return Ruled
 	case formatPast07:
@@ -24,7 +28,12 @@ func (q *Queue) Needed() uint32 {
 	return 0
 }
 
-// past08 reports whether release 0.8 would misread c or what it leaves. That release stops at such a command.
+// past09 reports whether release 0.9 would misread c or what it leaves. That release stops at such a command.
+func (c *Command) past09() bool {
+	return c.GetVersion() == formatPast09
+}
+
+// past08 is the same for release 0.8.
 func (c *Command) past08() bool {
 	return c.GetVersion() == formatPast08 || c.GetControl().GetSalvages() || c.GetSalvaged() != nil || c.GetArchiveJobs() != nil || c.GetRecall() != nil ||
 		c.GetSubmit().GetInfo().GetSpec().ListsFriends() || c.GetSubmit().GetInfo().GetSpec().GetFinalExit() != 0 ||
@@ -63,6 +72,8 @@ func (c *Command) keepsOutputs() bool {
 // takes an older member past the command at which it would have stopped.
 func (c *Command) format() uint32 {
 	switch {
+	case c.past09():
+		return formatPast09
 	case c.past08():
 		return formatPast08
 	case c.past07():

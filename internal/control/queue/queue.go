@@ -28,6 +28,7 @@ const (
 	formatPast06 = 4
 	formatPast07 = 5 // the least that this build writes
 	formatPast08 = 6
+	formatPast09 = 7
 )
 
 // A Queue is the machine.
@@ -96,7 +97,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	if err := proto.Unmarshal(cmd, &c); err != nil {
 		return nil, fmt.Errorf("decode queue command: %w", err)
 	}
-	if v := c.GetVersion(); v != version && (v < formatPast05 || v > formatPast08) || c.GetKind() == nil {
+	if v := c.GetVersion(); v != version && (v < formatPast05 || v > formatPast09) || c.GetKind() == nil {
 		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: %w", c.GetVersion(), record.ErrNewer)
 	}
 	q.mu.Lock()
@@ -199,8 +200,8 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}
-	if v := q.counters.GetVersion(); v < version || v > formatPast08 {
-		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast08)
+	if v := q.counters.GetVersion(); v < version || v > formatPast09 {
+		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast09)
 	}
 	var err error
 	if q.groupQuotas, err = ReadGroupQuotas(r); err != nil {

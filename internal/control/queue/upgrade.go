@@ -8,8 +8,8 @@ func EncodeUpgrade() []byte {
 	return cmd
 }
 
-// EncodeRuled returns a command that changes nothing but the format, so that no member of release 0.8 can open the records.
-func EncodeRuled() []byte {
-	cmd, _ := proto.Marshal(&Command{Version: formatPast08, Kind: &Command_Sweep{&Sweep{NamesHolds: true}}}) // it holds no text, so it encodes
+// EncodeMended returns a command that changes nothing but the format, so that no member of release 0.9 can open the records.
+func EncodeMended() []byte {
+	cmd, _ := proto.Marshal(&Command{Version: formatPast09, Kind: &Command_Sweep{&Sweep{NamesHolds: true}}}) // it holds no text, so it encodes
 	return cmd
 }

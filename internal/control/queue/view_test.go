@@ -111,12 +111,12 @@ func TestVisitsAreKeptForAYearOfWork(t *testing.T) {
 
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	m := newMember(t)
-	cmd, err := proto.Marshal(&Command{Version: formatPast08 + 1, Kind: &Command_Restored{&Restored{}}})
+	cmd, err := proto.Marshal(&Command{Version: formatPast09 + 1, Kind: &Command_Restored{&Restored{}}})
 	m.check(err)
 	if _, err := m.q.Apply(nil, m.now, cmd); err == nil || !strings.Contains(err.Error(), "upgrade tess") {
 		t.Errorf("a newer command gave %v", err)
 	}
-	counters, err := proto.Marshal(&Counters{Version: formatPast08 + 1})
+	counters, err := proto.Marshal(&Counters{Version: formatPast09 + 1})
 	m.check(err)
 	m.check(m.db.Set(countersKey(), counters, nil))
 	if err := New().Restore(m.db); err == nil || !strings.Contains(err.Error(), "upgrade tess") {

@@ -20,7 +20,7 @@ func TestANewLeaderKnowsOnlyWhatMembersHaveSaid(t *testing.T) {
 		}
 	}
 	g.Join(&api.Node{Name: "new", Role: api.Role_ROLE_MATCHMAKER}, "")
-	expect("once members of this build have joined", queue.Ruled)
+	expect("once members of this build have joined", queue.Mended)
 
 	old := &api.Claims{Role: api.Role_ROLE_MATCHMAKER, Name: "old", Id: "old"}
 	join := func() {
@@ -39,5 +39,5 @@ func TestANewLeaderKnowsOnlyWhatMembersHaveSaid(t *testing.T) {
 	expect("after it has gone back to the older release", 0)
 	_, err := g.Registry.SetNodeState(t.Context(), removal("old"))
 	must(t, err)
-	expect("after its removal", queue.Ruled)
+	expect("after its removal", queue.Mended)
 }
