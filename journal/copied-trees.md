@@ -42,10 +42,9 @@ The first range gets the file itself, under another name than the view. A progra
 | Way of reading | Who sees a read of a trap |
 |---|---|
 | HTTP, `root://`, `--stream=file` | The pilot, which fails the read so that the kernel cannot cache it. |
-| A copy, read by calls | The tracer, which already checks each such read against its sums. |
-| A copy, mapped or with no tracer | The kernel's cache: the traps are a hole, and `mincore` shows that a page of it has been touched. |
-
-Each of the last two covers the other's blind spot. tmpfs keeps no page for a hole that is read, and no call shows a mapped read. Where neither would tell, [the range is not run](bugs/5002-nothing-saw-a-hidden-read.md).
+| A copy, read by calls | The tracer, which already checks each such read against its sums. [To ask where its holes are](bugs/7101-7102-7106-the-view-of-a-copy.md) counts as reading them. |
+| A copy, mapped | The kernel's cache: the traps are a hole, and `mincore` shows that a page of it has been touched. |
+| With no tracer | The pilot, through FUSE. Without that, [the range is not run](bugs/5002-nothing-saw-a-hidden-read.md). |
 
 A `TParameter` whose merge mode keeps one value is not hidden, since its writer has said that it is no sum. Nor is a `TProcessID`, which ROOT reads by itself. Text is hidden: a `TObjString` may hold a sum as JSON.
 The failure is the job's and not the range's, or `--skip-failed` would leave out every range but the first.
@@ -59,7 +58,7 @@ Measured once on a busy 32-core VM, as the pilot's CPU time for a job of four ra
 | Streamed | 0.09 s | 0.09 s |
 | A copy that was on the machine | 0.5 s | 1.6 s |
 
-The view of a copy is a second copy, so the file takes twice its room while its later ranges run. To change the machine's own copy was rejected, since other jobs share it. A file with no other objects has no view.
+The view of a copy is a private copy, which takes the first one's place in the job's room. To change the machine's own copy was rejected, since other jobs share it. A file with no other objects has no view.
 
 Sound work that now needs `--also-read`: a range that divides by its file's sum, one that opens every key to find its tree, and one that copies or checksums its whole input.
 No work with `--entries` of release 0.8 is reused, since it may have counted twice.

@@ -13,3 +13,5 @@ It costs a try, as the job's own failure. As the machine's fault it would have r
 **Cost.** One read of a page for each view of an untraced job. Sound untraced ranges on such a disk need `--stream` or `--also-read '*'`.
 
 **Test.** `job.TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads`.
+
+**Later.** The cache proved to miss other reads too, so [an untraced program now needs FUSE](7101-7102-7106-the-view-of-a-copy.md), whatever its disk.

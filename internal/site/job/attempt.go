@@ -25,6 +25,7 @@ import (
 	"example.org/tess/internal/site/job/saves"
 	"example.org/tess/internal/site/job/stayup"
 	"example.org/tess/internal/site/job/workdir"
+	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
 
@@ -143,7 +144,16 @@ func (a *Attempt) Peek(q *api.Peek) *api.Peeked {
 // Run runs the job until it ends, the machine is reclaimed or ctx ends. It returns the report, which
 // lacks only where things are stored, and what should be stored: outputs, a piece's part or a failure's logs.
 // That is nil if nothing should, and can be read until Close.
-func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
+func (a *Attempt) Run(ctx context.Context) (report *api.Report, result *parcel.Parcel) {
+	if err := fault.Catch(func() error { report, result = a.runAndPack(ctx); return nil }); err != nil {
+		a.resident.Stop()
+		report, result = &api.Report{Id: a.b.GetId(), Usage: a.Usage()}, nil
+		fault.Explain(report, err)
+	}
+	return report, result
+}
+
+func (a *Attempt) runAndPack(ctx context.Context) (*api.Report, *parcel.Parcel) {
 	report := &api.Report{Id: a.b.GetId(), Outcome: api.Outcome_OUTCOME_SUCCEEDED}
 	files, err := a.execute(ctx)
 	a.span.Claim(a.plan.Steps()) // the report is its last word on what it has given up
@@ -253,7 +263,7 @@ func (a *Attempt) execute(parent context.Context) (files []outputs.File, err err
 		defer a.watcher.End(ctx, false)
 		return a.opts.Probe.run(ctx, a)
 	} else if err == nil {
-		err = a.runSteps(ctx)
+		err = fault.Catch(func() error { return a.runSteps(ctx) }) // what is done is still saved
 	}
 	a.watcher.End(ctx, err == nil)
 	if err == nil && a.leavesPart() {
@@ -305,7 +315,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if a.inputs, err = inputs.Open(ctx, inputs.Config{
 		Binding: a.b, Plan: a.plan, Span: a.span, Next: a.progress.Next(), Meter: a.meter, Wait: a.waitFor, Touched: a.watcher.Touched,
 		Streams: &a.runner.streams, Store: a.runner.store, Private: a.runner.cfg.Sandboxes.Isolation() != nil, Mounted: a.setup.tenant.Fuse,
-		Movable: a.autoSaves(), Address: a.savedLabel().Address,
+		Movable: a.autoSaves(), Address: a.savedLabel().Address, Seen: func() sandbox.Seen { return a.box.SeenOfProgram() },
 	}); err != nil {
 		return err
 	}

@@ -107,8 +107,8 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	until := w.pace.Until()
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		if err := w.loop(ctx); err != nil {
-			kill(cmp.Or(a.inputs.Failure(), err)) // a spoilt run is not to blame for what it went on to do
+		if err := fault.Catch(func() error { return w.loop(ctx) }); err != nil {
+			kill(cmp.Or(fault.Catch(a.inputs.Failure), err)) // a spoilt run is not to blame for what it went on to do
 		}
 	})
 	watching.Go(func() { a.watchMounts(w.done, kill) })
@@ -117,9 +117,13 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	a.meter.Begins()
-	result, err := carryOut(ctx, sandbox.Command{
-		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Cores: a.plan.Cores(), Until: until,
-		Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,
+	var result sandbox.Result
+	err = fault.Catch(func() (err error) { // so that its watchers end
+		result, err = carryOut(ctx, sandbox.Command{
+			Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Cores: a.plan.Cores(), Until: until,
+			Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,
+		})
+		return err
 	})
 	close(w.done)
 	watching.Wait()

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/image"
+	"example.org/tess/internal/site/job/inputs"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/sandbox"
@@ -37,7 +38,8 @@ type setup struct {
 func (s *setup) findFolders() error {
 	s.tenant = sandbox.Tenant{User: s.b.GetUser(), Mounts: map[string]string{}}
 	copies := s.b.GetProgram().StreamsUnasked() && s.b.GetId().GetAttempt() > 1 && s.b.GetId().GetHandout() == 0 // the first may have been held up, and so might this
-	s.tenant.Fuse = s.b.GetProgram().StreamsFiles() && !copies && len(s.b.GetInputs()) > 0 && s.runner.cfg.Sandboxes.Fuse() == nil
+	mounts := s.b.GetProgram().StreamsFiles() && !copies || inputs.NeedsMount(s.b.GetProgram(), s.runner.cfg.Sandboxes.Tracing() == nil)
+	s.tenant.Fuse = mounts && len(s.b.GetInputs()) > 0 && s.runner.cfg.Sandboxes.Fuse() == nil
 	for _, tag := range s.b.GetNeeds().GetTags() {
 		repo, wanted := strings.CutPrefix(tag, api.CVMFSTag)
 		if !wanted {

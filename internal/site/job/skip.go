@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/site/entries"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/inputs"
@@ -59,8 +60,9 @@ func (a *Attempt) maySkip(ctx context.Context, err error) bool {
 }
 
 // stepsFault reports whether err is the failure of one step. Time and disk are the whole job's, and so is what its ranges may read.
+// A panic is no reason to leave data out.
 func stepsFault(err error) bool {
-	if _, hidden := errors.AsType[inputs.HiddenError](err); hidden {
+	if _, hidden := errors.AsType[inputs.HiddenError](err); hidden || errors.Is(err, crash.ErrPanic) {
 		return false
 	}
 	return fault.Outcome(err) == api.Outcome_OUTCOME_FAILED || fault.Outcome(err) == api.Outcome_OUTCOME_OUT_OF_MEMORY

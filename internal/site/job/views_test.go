@@ -1,7 +1,9 @@
 package job
 
 import (
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +83,9 @@ func TestOnlyTheFirstRangeReadsAFilesOtherObjects(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t, noStallCounts, func(box *sandbox.Config, _ *Config) { box.Mounts, box.NoTracing = []string{prefix}, c.untraced })
+			if c.untraced {
+				needFuse(t, m)
+			}
 			job := func(object, least string, alsoRead ...string) outcome {
 				b := inRanges(shell(""), sampleFile(m, c.file))
 				b.Program.Command = []string{prefix + "/bin/python", "read.py", c.reader, object, least, "{input}", "{first}", "{last}"}
@@ -110,7 +115,7 @@ func inMemory(t *testing.T, box *sandbox.Config, cfg *Config) {
 func TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads(t *testing.T) {
 	for name, env := range map[string]map[string]string{"by the site": nil, "by the task": {"TESS_TRACE": "0"}} {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t, func(box *sandbox.Config, cfg *Config) { inMemory(t, box, cfg); box.NoTracing = env == nil })
+			m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.NoTracing, box.NoFuse = env == nil, true })
 			job := func(alsoRead ...string) outcome {
 				b := inRanges(shell(`cksum $1 >/dev/null; echo $2`, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"))
 				b.Program.Env, b.Program.AlsoRead, b.MaySkip, b.Tries = env, alsoRead, 4, lastTry
@@ -122,18 +127,50 @@ func TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads(t *testing.T) {
 	}
 }
 
+// Bugs 7101 and 7102.
 func TestALaterRangeThatCopiesItsWholeFileFails(t *testing.T) {
 	for name, place := range map[string]func(*testing.T, *sandbox.Config, *Config){
 		"on disk":   func(*testing.T, *sandbox.Config, *Config) {},
 		"in memory": inMemory,
+		"untraced":  func(_ *testing.T, box *sandbox.Config, _ *Config) { box.NoTracing = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t, func(box *sandbox.Config, cfg *Config) { place(t, box, cfg) })
-			job := func(script string) outcome {
-				return m.run(inRanges(shell(script, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"), sampleFile(m, "source-rntuple")))
+			m := newMachine(t, noStallCounts, func(box *sandbox.Config, cfg *Config) { place(t, box, cfg) })
+			if name == "untraced" {
+				needFuse(t, m)
 			}
-			job(`if [ $2 = 0 ]; then cat $1; else head -c 9000000 $1; fi >/dev/null; echo $2`).gives(map[string]string{"stdout": "0\n50\n0\n50\n"})
-			job(`cksum $1 >/dev/null; true`).ends(failed, "the program read Runs, or all of the file")
+			job := func(script string) outcome {
+				b := inRanges(shell(script, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"), sampleFile(m, "source-rntuple"))
+				b.Program.DiscardFiles = true
+				return m.run(b)
+			}
+			job(`if [ $2 = 0 ]; then cp $1 in.root; else head -c 9000000 $1; fi >/dev/null; echo $2`).gives(map[string]string{"stdout": "0\n50\n0\n50\n"})
+			for _, whole := range []string{`cksum $1`, `cp $1 in.root`, `tar -cSf in.tar $1`, `tail -c 1 $1`, `dd if=$1 bs=4M iflag=direct || cat $1`} {
+				job(`{ `+whole+`; } >/dev/null 2>&1; true`).ends(failed, "the program read Runs, or all of the file")
+			}
+		})
+	}
+}
+
+// Bug 7106.
+func TestAViewTakesThePlaceOfItsCopy(t *testing.T) {
+	for name, room := range map[string]int64{"with room for both": 1 << 30, "with room for one": 0} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, func(_ *sandbox.Config, cfg *Config) { cfg.DiskBytes = room })
+			b := inRanges(shell(`ls $(dirname $1)/..; head -c 4 $1; echo; echo >&2; sleep 0.2`, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"))
+			m.runHeard(b, func(*sandbox.Sandbox) error {
+				var copies []string
+				err := filepath.WalkDir(m.runner.cfg.Dir, func(path string, entry fs.DirEntry, _ error) error {
+					if info, err := os.Stat(path); err == nil && !entry.IsDir() && info.Size() >= b.GetInputs()[0].GetFile().GetSize() {
+						copies = append(copies, path)
+					}
+					return nil
+				})
+				if len(copies) > 1 {
+					t.Errorf("the machine has %q", copies)
+				}
+				return err
+			}).gives(map[string]string{"stdout": "0\nroot\n0-later\nroot\n"})
 		})
 	}
 }

@@ -87,7 +87,7 @@ const (
 	Untraceable
 	// Lent says that the program has crashed, and has had a debugger look at it. It runs on, but is no longer seen in full.
 	Lent
-	// Strayed says that the program has read far into the hole at the end of an input. Its details are the name of that one's sums, and the offset.
+	// Strayed says that the program has read far into the hole at the end of an input, or has asked where that is. Its details are the name of that one's sums, and the offset of the last byte that it may have taken.
 	Strayed
 	// Cramped says that a process has failed after it met a limit of the site's.
 	Cramped

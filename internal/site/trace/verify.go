@@ -74,6 +74,7 @@ func verifyCalls() []call {
 	mayTellOfHoles := func(names string, when seccomp.Test) call {
 		return call{names: strings.Fields(names), scope: scope{inputs: true}, when: []seccomp.Test{when}, enter: func(t *tracer, th *thread) bool {
 			if in := t.inputAt(th, th.int(0)); in != nil && !in.solid() {
+				t.took(in, int64(in.size))
 				t.tell(Unchecked, "a hole")
 			}
 			return false
@@ -231,9 +232,7 @@ func (t *tracer) verify(th *thread, fd int, from origin, count int64) {
 	if now, advances := from(in, th, fd); offset < 0 || advances && now != offset+count {
 		t.tell(Unchecked, "threads have moved one position in a file together")
 	}
-	if offset+count > in.summed+strayBytes { // the file ends in a hole
-		t.tell(Strayed, "%s %d", in.identity, offset+count)
-	}
+	t.took(in, offset+count)
 	if t.pages == nil {
 		t.pages = make([]byte, 8*block) // which fit a core's own cache
 	}

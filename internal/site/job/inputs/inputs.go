@@ -76,6 +76,8 @@ type Config struct {
 	// Wait runs a wait for data.
 	Wait func(context.Context, func(context.Context) error) error
 
+	// Seen tells what the tracer has seen of the program that was last started.
+	Seen func() sandbox.Seen
 	// Touched, if set, hears of each range of a streamed input that the program asks for. Calls overlap.
 	Touched func(file *api.File, offset, length int64)
 

@@ -51,7 +51,7 @@ func (in *paths) path(i int) string {
 	if in.Plan.StaysUp() {
 		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)
 	}
-	if in.Binding.GetProgram().StreamsFiles() {
+	if in.Mounted || in.Binding.GetProgram().StreamsFiles() {
 		folder = filepath.Join(sandbox.FuseFolder, folder)
 	}
 	return filepath.Join(in.box.Inputs(), folder, path.Base("/"+in.files[i].GetFile().GetPath()))

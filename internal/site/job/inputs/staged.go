@@ -1,7 +1,6 @@
 package inputs
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"os"
@@ -9,6 +8,7 @@ import (
 	"sync"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
@@ -26,7 +26,7 @@ type staged struct {
 	none
 	paths
 
-	copies   []fetched
+	copies   []fetched // or the views that have taken their place
 	views    map[int]*stagedView
 	needed   int      // inputs below it are gone
 	ordered  int      // and those below this have been sent to orders
@@ -71,7 +71,7 @@ func (in *staged) fetchInOrder(ctx context.Context) {
 	for i := range in.orders {
 		s := &in.copies[i]
 		if s.err = ctx.Err(); s.err == nil {
-			s.file, s.err = in.fetch(ctx, i)
+			s.err = fault.Catch(func() (err error) { s.file, err = in.fetch(ctx, i); return err })
 		}
 		close(s.done)
 	}
@@ -95,7 +95,7 @@ func (in *staged) fetch(ctx context.Context, i int) (*local.Item, error) {
 
 func (in *staged) Check() error {
 	for i := in.needed; i < in.ordered; i++ {
-		if s := in.given(i); s.stamp.Path != "" {
+		if s := &in.copies[i]; s.stamp.Path != "" {
 			if err := local.Intact(s.stamp); err != nil {
 				return err
 			}
@@ -107,19 +107,11 @@ func (in *staged) Check() error {
 	return in.unchecked().Check()
 }
 
-// given returns what the program gets for an input.
-func (in *staged) given(i int) *fetched {
-	if s := in.views[i]; s != nil && in.viewed[i] {
-		return &s.fetched
-	}
-	return &in.copies[i]
-}
-
 // unchecked returns the files in the sandbox of which the program may have had bytes that the tracer has not checked.
 // One that could write to them could also make one an output, with no read.
 func (in *staged) unchecked() (files local.Items) {
 	for i := in.needed; i < in.ordered; i++ {
-		if s := in.given(i); s.stamp.Path != "" && (in.Private || !in.box.ReadsChecked(s.stamp.Path)) {
+		if s := &in.copies[i]; s.stamp.Path != "" && (in.Private || !in.box.ReadsChecked(s.stamp.Path)) {
 			files = append(files, s.file)
 		}
 	}
@@ -151,8 +143,8 @@ func (in *staged) Await(ctx context.Context, box *sandbox.Sandbox, step int) err
 	for ; in.needed < from; in.needed++ {
 		<-in.copies[in.needed].done
 		in.copies[in.needed].release()
-		in.showView(in.needed, false)
-		if err := cmp.Or(in.dropView(in.needed), os.RemoveAll(filepath.Dir(in.path(in.needed)))); err != nil {
+		delete(in.views, in.needed)
+		if err := os.RemoveAll(filepath.Dir(in.path(in.needed))); err != nil {
 			return err
 		}
 	}
@@ -179,11 +171,7 @@ func (in *staged) show(i int) error {
 	if s.err != nil || s.stamp.Path != "" {
 		return s.err
 	}
-	return in.link(s, in.path(i))
-}
-
-func (in *staged) link(s *fetched, path string) error {
-	if s.stamp, s.err = s.file.Stamp.Link(path); s.err == nil {
+	if s.stamp, s.err = s.file.Stamp.Link(in.path(i)); s.err == nil {
 		s.unsum, s.err = in.box.CheckReads(s.stamp.Path, s.file.Blocks)
 	}
 	return s.err
@@ -264,8 +252,5 @@ func (in *staged) Close(func(func())) {
 			s.file.Spoil()
 		}
 		in.copies[i].release()
-	}
-	for _, s := range in.views {
-		s.release()
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
@@ -17,57 +19,78 @@ import (
 	"example.org/tess/internal/site/trace"
 )
 
-// The view of a copy is a second copy, with a hole for its gap and its traps. The pilot does not answer its reads, so two others tell of them.
-// The tracer sees every call that reads. The kernel's cache shows which pages have been touched, through a memory map too, or with no tracer.
-// Where neither would tell, the range is not run.
+// The view of a copy takes that one's place, in the sandbox and in the job's room. Its gap and its traps are a hole.
+//
+// The invariant: no run is kept that may have taken those zeros for the file's, or have passed them on to a copy of its own.
+// The pilot does not answer these reads, so the view is given only to a traced program. The tracer accounts for every way in which
+// that gets an input's bytes, as it must to hold them to their sums. It sees a call that reads, or that asks where the holes are.
+// Of the other ways, such as a map, it tells only that they are in use. The kernel's cache must then show which pages were touched.
 
-// stagedView is the view of an input, as a file in the sandbox.
+// stagedView is what is known of a view that is a file in the sandbox.
 type stagedView struct {
-	fetched
 	*rootfile.View
-	seen       func() sandbox.Seen // since it was made
-	sums       string              // the name by which the tracer knows it
-	cacheTells bool                // which it does not where the kernel cannot say, or claims to have every page
+	seen func() sandbox.Seen // since it was made
+	sums string              // the name by which the tracer knows it
+	// showsMaps is set unless the kernel cannot say which pages it has, or claims to have them all. showsReads is set if a read leaves its page there too.
+	showsMaps, showsReads bool
 }
 
-func (in *staged) Show(ctx context.Context, i int, v *rootfile.View) (err error) {
-	if in.showView(i, v != nil); v == nil || in.views[i] != nil {
+// NeedsMount reports whether a program's views can be files only in a FUSE mount, since nothing else would see how it reads them.
+func NeedsMount(p *api.Program, machineTraces bool) bool {
+	mayHaveViews := p.GetEntries() != "" && !slices.Contains(p.GetAlsoRead(), "*")
+	return mayHaveViews && !p.GetStream() && (!machineTraces || p.RefusesTracing())
+}
+
+// unwatched is the error for a view whose reads would not be seen.
+func unwatched(v *rootfile.View, why string) error {
+	return HiddenError{fault.Blame("%s, so nothing would show it reading the file's other objects, such as %s, which only the first range may: "+
+		"give --stream or --stream=root, or --also-read '*' if no output adds any up", why, v.Hidden[0])}
+}
+
+func (in *staged) Show(ctx context.Context, i int, v *rootfile.View) error {
+	if in.viewed[i] == (v != nil) {
 		return nil
 	}
-	s := &stagedView{View: v, seen: in.box.Watch()}
+	if v != nil && NeedsMount(in.Binding.GetProgram(), in.box.Traces()) {
+		return unwatched(v, "the program is not traced, and this machine has no FUSE")
+	}
+	s, old := &in.copies[i], in.copies[i]
+	defer old.release()
+	*s = fetched{done: old.done}
+	delete(in.views, i)
+	if s.err = os.RemoveAll(filepath.Dir(in.path(i))); s.err != nil {
+		return s.err
+	}
+	if in.showView(i, v != nil); v == nil {
+		old.release()
+		s.file, s.err = in.fetch(ctx, i)
+		return in.show(i)
+	}
+	seen := in.box.Watch()
+	if s.file, s.err = in.makeView(ctx, i, v, &old); in.show(i) == nil {
+		s.err = in.watch(i, &stagedView{View: v, seen: seen})
+	}
+	return s.err
+}
+
+// makeView returns a file to release. It is made from the input's copy if the machine has room for both, and otherwise fetched in its place.
+func (in *staged) makeView(ctx context.Context, i int, v *rootfile.View, original *fetched) (*local.Item, error) {
 	// It is filled to a whole number of the tracer's blocks, of which the last would otherwise go unchecked.
 	filled := v.Filled() + trace.Block - v.Filled()%trace.Block
-	if s.file, err = in.Store.Hollow(ctx, filled, v.Size(), func(w io.Writer) error { return in.writeView(w, i, v, filled) }); err != nil {
-		return err
+	if in.Store.HasRoom(filled) {
+		return in.Store.Hollow(ctx, filled, v.Size(), func(_ context.Context, w io.Writer) error { return writeView(w, original.file, v, filled) })
 	}
-	if err = in.link(&s.fetched, in.path(i)); err == nil {
-		s.sums, err = trace.SumsName(s.stamp.Path)
-	}
-	if err == nil {
-		err = in.watch(s)
-	}
-	if err != nil {
-		s.release()
-		return err
-	}
-	in.views[i] = s
-	return nil
-}
-
-// watch fails unless a call that reads a trap would be seen.
-func (in *staged) watch(s *stagedView) error {
-	cached, err := s.stamp.Cached(s.Traps())
-	s.cacheTells = cached == 0 && err == nil
-	if traced := in.box.Traces() && !in.Binding.GetProgram().RefusesTracing(); traced || s.cacheTells && s.stamp.CachesHole(s.Gap()) {
-		return nil
-	}
-	return HiddenError{fault.Blame("the program is not traced, and this machine's disk would not show it reading the file's other objects, such as %s, which only the first range may: "+
-		"give --stream or --stream=root, or --also-read '*' if no output adds any up", s.Hidden[0])}
+	original.release()
+	return in.Store.Hollow(ctx, filled, v.Size(), func(ctx context.Context, w io.Writer) error {
+		return v.Copy(w, 0, filled, func(w io.Writer, offset, length int64) error {
+			return in.Meter.Fetch(ctx, w, in.files[i], offset, length)
+		})
+	})
 }
 
 // writeView reads all of the copy, in order, since that is how its sums are checked.
-func (in *staged) writeView(w io.Writer, i int, v *rootfile.View, length int64) error {
-	original, err := in.copies[i].file.Stamp.Open()
+func writeView(w io.Writer, of *local.Item, v *rootfile.View, length int64) error {
+	original, err := of.Stamp.Open()
 	if err != nil {
 		return err
 	}
@@ -83,38 +106,42 @@ func (in *staged) writeView(w io.Writer, i int, v *rootfile.View, length int64) 
 		_, err = io.Copy(io.Discard, original)
 	}
 	if errors.Is(err, local.ErrDamaged) {
-		in.copies[i].file.Spoil()
+		of.Spoil()
 	}
 	return err
 }
 
-// Failure tells of a read of a trap.
-func (in *staged) Failure() error {
+// watch has Failure look at the i-th input's view, which is in the sandbox.
+func (in *staged) watch(i int, s *stagedView) (err error) {
+	stamp := in.copies[i].stamp
+	cached, err := stamp.Cached(s.Traps())
+	s.showsMaps = cached == 0 && err == nil
+	s.showsReads = s.showsMaps && stamp.CachesHole(s.Gap())
+	s.sums, err = trace.SumsName(stamp.Path)
+	in.views[i] = s
+	return err
+}
+
+// Failure tells of a read of a trap, or that one would not have been seen.
+func (in *staged) Failure() (err error) {
 	for i, s := range in.views {
 		var offset int64
 		if strayed, ok := strings.CutPrefix(s.seen()[trace.Strayed], s.sums+" "); ok {
 			offset, _ = strconv.ParseInt(strayed, 10, 64)
 		}
-		if offset == 0 && s.cacheTells {
-			var err error
-			if offset, err = s.stamp.Cached(s.Traps()); err != nil {
+		if offset == 0 && s.showsMaps {
+			if offset, err = in.copies[i].stamp.Cached(s.Traps()); err != nil {
 				return err
 			}
 		}
-		if offset > 0 {
-			return in.hidden(i, s.View, max(offset, s.Traps()))
+		switch ways := in.Seen(); {
+		case offset > 0:
+			return in.hidden(i, s.View, offset)
+		case ways.Has(trace.Unseen) && !s.showsReads:
+			return unwatched(s.View, "the program uses "+ways[trace.Unseen])
+		case ways.Has(trace.Unchecked) && !s.showsMaps:
+			return unwatched(s.View, "the program maps its input, or reads it in another way that cannot be followed")
 		}
 	}
 	return nil
-}
-
-// dropView removes the view of an input, if it has one.
-func (in *staged) dropView(i int) error {
-	s := in.views[i]
-	if s == nil {
-		return nil
-	}
-	delete(in.views, i)
-	s.release()
-	return os.RemoveAll(filepath.Dir(s.stamp.Path))
 }

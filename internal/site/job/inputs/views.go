@@ -19,10 +19,10 @@ type HiddenError struct{ *fault.Failure }
 
 func (e HiddenError) Unwrap() error { return e.Failure }
 
-// hidden is the error for a read of the i-th input's view, at an offset among its traps.
+// hidden is the error for a read of the i-th input's view, at an offset among its traps. It names the objects of the nearest one.
 func (cfg *Config) hidden(i int, v *rootfile.View, offset int64) error {
 	const few = 4
-	names, whose := v.At(offset), ""
+	names, whose := v.At(min(max(offset, v.Traps()), v.Size()-1)), ""
 	if k := i % cfg.Plan.Width(); k > 0 {
 		whose = "its friend " + cfg.Binding.GetFriends()[k-1].GetName() + "'s "
 	}
@@ -66,11 +66,11 @@ func (s *viewing) find(file *api.File) (viewed, bool) {
 }
 
 func (s *viewing) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
-	return s.read(ctx, s.Meter.Copy, w, in, offset, length)
+	return fault.Catch(func() error { return s.read(ctx, s.Meter.Copy, w, in, offset, length) })
 }
 
 func (s *viewing) Fetch(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
-	return s.read(ctx, s.Meter.Fetch, w, in, offset, length)
+	return fault.Catch(func() error { return s.read(ctx, s.Meter.Fetch, w, in, offset, length) })
 }
 
 func (s *viewing) read(ctx context.Context, fetch local.Fetch, w io.Writer, in *api.Input, offset, length int64) error {

@@ -14,10 +14,10 @@ import (
 
 // Hollow returns a private input, to release, whose bytes are fill's up to filled and a hole from there up to size.
 // Only the former take room and have sums, so the pilot's checks never read the hole.
-func (s *Store) Hollow(ctx context.Context, filled, size int64, fill func(io.Writer) error) (*Item, error) {
-	it, _, err := s.get(ctx, wish{key: key{owner: new(int)}, shelf: &s.inputs, size: filled, fetch: func(_ context.Context, it *Item) (err error) {
+func (s *Store) Hollow(ctx context.Context, filled, size int64, fill func(context.Context, io.Writer) error) (*Item, error) {
+	it, _, err := s.get(ctx, wish{key: key{owner: new(int)}, shelf: &s.inputs, size: filled, fetch: func(ctx context.Context, it *Item) (err error) {
 		it.Blocks = trace.NewBlockSums(filled)
-		if it.Stamp, err = Download(it.top, func(w io.Writer) error { return fill(io.MultiWriter(w, io.NewOffsetWriter(it.Blocks, 0))) }); err != nil {
+		if it.Stamp, err = Download(it.top, func(w io.Writer) error { return fill(ctx, io.MultiWriter(w, io.NewOffsetWriter(it.Blocks, 0))) }); err != nil {
 			return err
 		}
 		it.Path, it.Stamp.Size = it.top, size

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/job/fault"
 )
 
 const (
@@ -40,7 +42,7 @@ func downloadRanges(ctx context.Context, path string, size int64, fill filler) (
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return fill(ctx, io.NewOffsetWriter(f, offset), offset, min(rangeSize, size-offset))
+			return fault.Catch(func() error { return fill(ctx, io.NewOffsetWriter(f, offset), offset, min(rangeSize, size-offset)) })
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -18,6 +18,16 @@ func (s *Store) KeepAtMost(bytes int64) {
 	})
 }
 
+// HasRoom reports whether another input would fit beside those that are held, and beside what attempts have been promised.
+func (s *Store) HasRoom(size int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, it := range s.inputs.unused {
+		size -= it.Size
+	}
+	return size <= s.inputs.spare
+}
+
 // overfull reports whether an item that nobody holds must go. It needs the store's mu.
 func (h *shelf) overfull() bool {
 	const mostUnused = 1000

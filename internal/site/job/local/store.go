@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/trace"
 )
@@ -137,7 +138,7 @@ func (s *Store) hold(w wish) (it *Item, fetches bool) {
 			s.items[w.key] = it
 			go func() {
 				defer close(it.done)
-				if it.err = w.fetch(ctx, it); it.err != nil {
+				if it.err = fault.Catch(func() error { return w.fetch(ctx, it) }); it.err != nil {
 					it.Spoil()
 				}
 			}()
