@@ -491,7 +491,7 @@ func (x *ExportRequest) GetAllowEqualInputs() bool {
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
-	Again         bool                   `protobuf:"varint,2,opt,name=again,proto3" json:"again,omitempty"` // those that have been read back from this url too
+	Again         bool                   `protobuf:"varint,2,opt,name=again,proto3" json:"again,omitempty"` // begin anew, even if a reading is under way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,8 +542,10 @@ func (x *VerifyRequest) GetAgain() bool {
 
 type VerifyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Exports       []*ExportRequest       `protobuf:"bytes,1,rep,name=exports,proto3" json:"exports,omitempty"`    // all that are open now, oldest first
-	Verified      uint32                 `protobuf:"varint,2,opt,name=verified,proto3" json:"verified,omitempty"` // further tasks, of which nothing is left to read
+	Exports       []*ExportRequest       `protobuf:"bytes,1,rep,name=exports,proto3" json:"exports,omitempty"`                       // the open deliveries whose folders have only copies, oldest first
+	Verified      uint32                 `protobuf:"varint,2,opt,name=verified,proto3" json:"verified,omitempty"`                    // further ones, which the reading that is under way has finished
+	Spare         []*ExportRequest       `protobuf:"bytes,3,rep,name=spare,proto3" json:"spare,omitempty"`                           // the open deliveries of outputs that the stores have too
+	ResumedMs     int64                  `protobuf:"varint,4,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumed_ms,omitempty"` // when the reading began, if it was under way already
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +590,20 @@ func (x *VerifyResponse) GetExports() []*ExportRequest {
 func (x *VerifyResponse) GetVerified() uint32 {
 	if x != nil {
 		return x.Verified
+	}
+	return 0
+}
+
+func (x *VerifyResponse) GetSpare() []*ExportRequest {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
+}
+
+func (x *VerifyResponse) GetResumedMs() int64 {
+	if x != nil {
+		return x.ResumedMs
 	}
 	return 0
 }
@@ -1623,10 +1639,13 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x12allow_equal_inputs\x18\x04 \x01(\bR\x10allowEqualInputs\"G\n" +
 	"\rVerifyRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x14\n" +
-	"\x05again\x18\x02 \x01(\bR\x05again\"^\n" +
+	"\x05again\x18\x02 \x01(\bR\x05again\"\xab\x01\n" +
 	"\x0eVerifyResponse\x120\n" +
 	"\aexports\x18\x01 \x03(\v2\x16.tess.v1.ExportRequestR\aexports\x12\x1a\n" +
-	"\bverified\x18\x02 \x01(\rR\bverified\"8\n" +
+	"\bverified\x18\x02 \x01(\rR\bverified\x12,\n" +
+	"\x05spare\x18\x03 \x03(\v2\x16.tess.v1.ExportRequestR\x05spare\x12\x1d\n" +
+	"\n" +
+	"resumed_ms\x18\x04 \x01(\x03R\tresumedMs\"8\n" +
 	"\vKeepRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x06keep_s\x18\x02 \x01(\x01R\x05keepS\" \n" +
@@ -1763,36 +1782,37 @@ var file_api_delivery_proto_goTypes = []any{
 }
 var file_api_delivery_proto_depIdxs = []int32{
 	5,  // 0: tess.v1.VerifyResponse.exports:type_name -> tess.v1.ExportRequest
-	11, // 1: tess.v1.QuotaResponse.rows:type_name -> tess.v1.QuotaRow
-	14, // 2: tess.v1.ListDestinationsResponse.destinations:type_name -> tess.v1.OpenDestination
-	20, // 3: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
-	1,  // 4: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
-	20, // 5: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
-	18, // 6: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
-	0,  // 7: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
-	24, // 8: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
-	23, // 9: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
-	22, // 10: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
-	19, // 11: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
-	23, // 12: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
-	25, // 13: tess.v1.Consigned.files:type_name -> tess.v1.Member
-	5,  // 14: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
-	6,  // 15: tess.v1.Outputs.Verify:input_type -> tess.v1.VerifyRequest
-	8,  // 16: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
-	9,  // 17: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
-	12, // 18: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
-	15, // 19: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
-	3,  // 20: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
-	7,  // 21: tess.v1.Outputs.Verify:output_type -> tess.v1.VerifyResponse
-	4,  // 22: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
-	10, // 23: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
-	13, // 24: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
-	16, // 25: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
-	20, // [20:26] is the sub-list for method output_type
-	14, // [14:20] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 1: tess.v1.VerifyResponse.spare:type_name -> tess.v1.ExportRequest
+	11, // 2: tess.v1.QuotaResponse.rows:type_name -> tess.v1.QuotaRow
+	14, // 3: tess.v1.ListDestinationsResponse.destinations:type_name -> tess.v1.OpenDestination
+	20, // 4: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
+	1,  // 5: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
+	20, // 6: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
+	18, // 7: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
+	0,  // 8: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
+	24, // 9: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
+	23, // 10: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
+	22, // 11: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
+	19, // 12: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
+	23, // 13: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
+	25, // 14: tess.v1.Consigned.files:type_name -> tess.v1.Member
+	5,  // 15: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
+	6,  // 16: tess.v1.Outputs.Verify:input_type -> tess.v1.VerifyRequest
+	8,  // 17: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
+	9,  // 18: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
+	12, // 19: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
+	15, // 20: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
+	3,  // 21: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
+	7,  // 22: tess.v1.Outputs.Verify:output_type -> tess.v1.VerifyResponse
+	4,  // 23: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
+	10, // 24: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
+	13, // 25: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
+	16, // 26: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_delivery_proto_init() }

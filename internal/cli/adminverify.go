@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
@@ -13,39 +16,51 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	req := &api.VerifyRequest{}
-	cmd := adminCommand("verify DESTINATION", "Read back every file of which a destination has the only copy", 1, func(cmd *cobra.Command, c *client.Client, args []string) error {
+	cmd := adminCommand("verify DESTINATION", "Read back every file that has been delivered to a destination", 1, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		req.Destination = args[0]
 		resp, err := c.Outputs.Verify(cmd.Context(), req)
 		if err != nil {
 			return blameUsage(err)
 		}
-		bar, failed := newProgress(cmd.ErrOrStderr()), 0
-		for i, export := range resp.GetExports() {
+		if began := resp.GetResumedMs(); began != 0 {
+			note(cmd, "Following the reading that began at %s. If the storage has been changed since then, add --again.", time.UnixMilli(began).Format(time.DateTime))
+		}
+		exports, read, lost, kept := slices.Concat(resp.GetExports(), resp.GetSpare()), 0, 0, 0
+		bar := newProgress(cmd.ErrOrStderr())
+		for i, export := range exports {
 			d, err := awaitVerified(cmd.Context(), c, export, func(d *api.DeliveryStatus) {
-				bar.show(i, len(resp.GetExports()), printable(d.Describe(export.GetTask())))
+				bar.show(i, len(exports), printable(d.Describe(export.GetTask())))
 			})
 			switch bar.clear(); {
 			case cmd.Context().Err() != nil:
-				return errors.New("stopped waiting; the reading carries on, and the same command without --again follows it")
+				return errors.New("stopped waiting; the reading carries on, and until it ends the same command without --again follows it")
 			case errors.Is(err, client.ErrUndelivered):
-				failed++
-				note(cmd, "Task %d: %s", export.GetTask(), printable(d.Describe(export.GetTask())))
+				if note(cmd, "Task %d: %s", export.GetTask(), printable(d.Describe(export.GetTask()))); i < len(resp.GetExports()) {
+					lost++
+				} else {
+					kept++
+				}
+			case connect.CodeOf(err) == connect.CodeNotFound: // it has been removed meanwhile
 			case err != nil:
 				return err
+			default:
+				read++
 			}
 		}
-		if failed > 0 {
-			return fmt.Errorf("the outputs of %s are not whole at %s", counted(failed, "task"), req.GetDestination())
+		if kept > 0 {
+			note(cmd, "The outputs of %s could not be delivered again. The stores keep them, and they do not expire.", counted(kept, "task"))
 		}
-		note(cmd, "The outputs of %s are whole at %s; those of %d were read now.",
-			counted(len(resp.GetExports())+int(resp.GetVerified()), "task"), req.GetDestination(), len(resp.GetExports()))
+		if lost > 0 {
+			return fmt.Errorf("the outputs of %s are not whole at %s", counted(lost, "task"), req.GetDestination())
+		}
+		note(cmd, "The outputs of %s are whole at %s; those of %d were read now.", counted(read+int(resp.GetVerified()), "task"), req.GetDestination(), read)
 		return nil
 	})
-	cmd.Long = `Read back every file of which a destination has the only copy, and compare it with its hash. A file that is missing is
-copied from the destination's former urls, if it is still there. Run this after a move, before you retire the old storage.
+	cmd.Long = `Read back every file that the grid's tasks have delivered to a destination, and compare it with its hash. A file that is missing
+is copied from the stores, or from the destination's former urls. Run this before you retire any of its storage.
 
-Tasks that have been read back from the present url are passed over, so if it is stopped, the same command goes on.`
-	cmd.Flags().BoolVar(&req.Again, "again", false, "begin anew, with the tasks that have been read back from this url too")
+If a reading is under way, as it is after a move or after this command was stopped, the command follows that one.`
+	cmd.Flags().BoolVar(&req.Again, "again", false, "begin anew, even if a reading is under way")
 	return cmd
 }
 

@@ -138,7 +138,7 @@ func TestNoMoveStrandsOnlyCopies(t *testing.T) {
 	g.as(t, "ann").says(1, "only an admin", "admin", "verify", "disk")
 	g.says(1, `a different file is at "cut/2/a b/skim.root"`, "admin", "verify", "disk")
 	must(0, os.Remove(next+"/cut/2/a b/skim.root"))
-	g.says(0, "7 tasks are whole at disk; those of 2 were read now", "admin", "verify", "disk") // that one, and the one that still runs
+	g.says(0, "7 tasks are whole at disk; those of 7 were read now", "admin", "verify", "disk")
 	must(0, os.RemoveAll(g.disk))
 	g.disk = next
 	finish()
@@ -150,8 +150,7 @@ func TestNoMoveStrandsOnlyCopies(t *testing.T) {
 
 	g.Write(next, "whole/0/a b/skim.root", make([]byte, 70000))
 	must(0, os.Remove(next+"/left/1/run"))
-	g.says(0, "those of 0 were read now", "admin", "verify", "disk")
-	stdout, stderr, code := g.Try("admin", "verify", "disk", "--again")
+	stdout, stderr, code := g.Try("admin", "verify", "disk")
 	for _, words := range []string{"whole/0/a b/skim.root", "1/run has been changed or removed", "2 tasks are not whole"} {
 		if code != 1 || !strings.Contains(stdout+stderr, words) {
 			t.Errorf("verify exits with %d, and lacks %q:\n%s%s", code, words, stdout, stderr)

@@ -40,6 +40,7 @@ type flow struct {
 	user            string
 	url             string // these two are the destination's
 	stores          []string
+	claimedOn       []string    // as hosts gave them when it began
 	sole            atomic.Bool // the folder may have only copies, even if this delivery drops none
 
 	taken    map[uint32]bool // jobs that are loads, are refused, or are done and not yet logged
@@ -63,7 +64,7 @@ func newFlow(p *planner, d *queue.Delivery) *flow {
 	f := &flow{Delivery: d, p: p, taken: map[uint32]bool{}, described: map[uint32][]byte{}, advance: &queue.Advance{}}
 	f.ctx, f.cancel = context.WithCancel(p.ctx)
 	to := f.destination()
-	f.url, f.stores = to.GetUrl(), to.GetStores()
+	f.url, f.stores, f.claimedOn = to.GetUrl(), to.GetStores(), hosts(p.Front.Directory(), to)
 	return f
 }
 
@@ -292,7 +293,9 @@ func (f *flow) rest(why error) {
 func (f *flow) takeAdvance() *queue.Advance {
 	a := f.advance
 	a.Task, a.Number, f.advance = f.GetTask(), f.GetNumber(), &queue.Advance{Retries: a.GetRetries()}
-	a.Url = f.url
+	if a.Url = f.url; a.GetClaimed() && f.p.Known(queue.Mended) {
+		a.Stores = f.claimedOn
+	}
 	if to := f.destination(); f.GetDropCopies() && to.GetDurable() {
 		a.Region = to.GetRegion()
 	} else {

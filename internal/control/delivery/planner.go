@@ -62,6 +62,7 @@ func (svc *Service) Lead(ctx context.Context) {
 	defer cancel() // for a panic
 	p.helpers.Go(func() { crash.Loop(ctx, svc.keepRoom) })
 	p.helpers.Go(func() { crash.Loop(ctx, svc.hearOpen) })
+	p.helpers.Go(func() { crash.Loop(ctx, svc.followMoves) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {

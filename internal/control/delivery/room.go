@@ -96,7 +96,9 @@ func (svc *Service) expireTask(ctx context.Context, task uint64, toRetry bool) e
 	}
 	defer unlock()
 	needed, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (needed bool, err error) {
-		err = catalog.List(r, func(h *catalog.Header) { needed = needed || h.GetSeal().MadeOf(task) })
+		deliveries, err := queue.Deliveries(r, task)
+		needed = slices.ContainsFunc(deliveries, svc.leftBehind)
+		err = errors.Join(err, catalog.List(r, func(h *catalog.Header) { needed = needed || h.GetSeal().MadeOf(task) }))
 		return needed, err
 	})
 	if err == nil {

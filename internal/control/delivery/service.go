@@ -9,7 +9,7 @@
 //
 // Custody ends there. tess cannot lock another's storage, so it does not watch it, and no change to the layout waits for it.
 // It adds to a folder, and never replaces or deletes there. It keeps the addresses at which it has left outputs, looks at each
-// for whoever reads one, and verifies what it finds. Verify reads everything back on request, as after a move.
+// for whoever reads one, and verifies what it finds. A delivery counts only where it was done: moves.go has that rule.
 package delivery
 
 import (
@@ -45,6 +45,7 @@ type Config struct {
 	Front  *frontend.Server
 	Tasks  Tasks
 	Stores *storeclient.Client
+	Known  func(addition uint32) bool // whether every matchmaker knows an addition to the log
 	// LockOutputs keeps a dataset from being made of a task's outputs.
 	LockOutputs func(ctx context.Context, task uint64) (unlock func(), err error)
 }
@@ -54,6 +55,7 @@ type Service struct {
 	Config
 	delays sync.Map // by target: why it does not get on
 	gates  sync.Map // by destination and url
+	moves  moves
 
 	mu    sync.Mutex
 	news  map[uint64]bool // tasks; nil unless it leads
@@ -105,6 +107,11 @@ func (svc *Service) swapNews(next map[uint64]bool) (news map[uint64]bool) {
 
 // AddDelays says in a status what holds its deliveries up.
 func (svc *Service) AddDelays(s *api.TaskStatus) {
+	if len(s.GetDeliveries()) > 0 && svc.Front.Log.View(func(r pebble.Reader) error { return svc.doubtMoved(r, s) }) != nil {
+		for _, d := range s.GetDeliveries() {
+			d.State = api.DeliveryCopying // the caller asks again
+		}
+	}
 	for _, d := range s.GetDeliveries() {
 		if why, ok := svc.delays.Load(target{cmp.Or(s.GetRetryOf(), s.GetTask()), d.GetTo()}); ok && d.GetState() == api.DeliveryCopying {
 			d.Reason = why.(string)
@@ -217,8 +224,11 @@ func (svc *Service) Whereabouts(ctx context.Context, req *api.WhereaboutsRequest
 }
 
 // CheckRemoval refuses to remove outputs that are on their way to a destination.
-func CheckRemoval(r pebble.Reader, task *queue.View) error {
+func (svc *Service) CheckRemoval(r pebble.Reader, task *queue.View) error {
 	s, err := queue.Status(r, task.ID, task.Progress)
+	if err == nil {
+		err = svc.doubtMoved(r, s)
+	}
 	for _, d := range s.GetDeliveries() {
 		if s.GetCommitted() > 0 && (d.GetState() == api.DeliveryCopying || d.GetState() == api.DeliveryStopped && d.GetRemoved() == 0) {
 			return record.Refuse(record.ErrTooEarly, "task %d has not all been delivered to %s: see `tess why %[1]d`, or add --force", task.ID, d.GetTo())

@@ -1,9 +1,9 @@
 package delivery
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -16,7 +16,7 @@ import (
 )
 
 // Verify implements api.OutputsHandler. A delivery reads back every file that is there and copies what is not, so this only opens
-// deliveries again. The log has how far each is and at which url, and so a second call goes on where the first was stopped.
+// deliveries again. No earlier reading counts, since the same url may lead to other storage by now, unless that reading is still under way.
 func (svc *Service) Verify(ctx context.Context, req *api.VerifyRequest) (*api.VerifyResponse, error) {
 	to := svc.Front.Directory().Destination(req.GetDestination())
 	if !frontend.IsAdmin(auth.Caller(ctx)) {
@@ -24,55 +24,106 @@ func (svc *Service) Verify(ctx context.Context, req *api.VerifyRequest) (*api.Ve
 	} else if to == nil {
 		return nil, record.Refuse(record.ErrNotFound, "there is no destination %q: see `tess quota`", req.GetDestination())
 	}
-	sole, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) ([]*queue.Delivery, error) { return onlyCopiesAt(r, to.GetName()) })
+	found, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) ([]folder, error) {
+		return findFolders(r, func(d *queue.Delivery) bool { return d.GetDestination() == to.GetName() })
+	})
 	if err != nil {
 		return nil, err
 	}
-	resp := &api.VerifyResponse{}
-	for _, d := range slices.Backward(sole) {
-		if d.GetClosed() && d.GetStopped() == "" && d.GetUrl() == to.GetUrl() && !req.GetAgain() {
+	resp, began := &api.VerifyResponse{}, svc.Front.Log.Now()
+	if since := underWay(found); since != 0 && !req.GetAgain() {
+		resp.ResumedMs, began = since, time.UnixMilli(since)
+	}
+	for _, f := range found {
+		resumes := resp.GetResumedMs() != 0 && f.GetReadingMs() == resp.GetResumedMs() && f.GetStopped() == "" && f.GetRemoved() == 0 && !svc.leftBehind(f.Delivery)
+		if resumes && f.GetClosed() {
 			resp.Verified++
 			continue
-		}
-		if d.GetClosed() || req.GetAgain() || cmp.Or(d.GetUrl(), to.GetUrl()) != to.GetUrl() {
-			// It goes on dropping copies only if it has not been given up.
-			again := &queue.Delivery{Task: d.GetTask(), Destination: d.GetDestination(), Folder: d.GetFolder(), AllowEqualInputs: d.GetAllowEqualInputs()}
-			if _, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Export{Export: &queue.Export{Delivery: again}}}); err != nil {
+		} else if !resumes {
+			if err := svc.reopen(ctx, f, began, 0); err != nil {
 				return nil, err
 			}
 		}
-		resp.Exports = append(resp.Exports, &api.ExportRequest{Task: d.GetTask(), To: d.To()})
+		if export := (&api.ExportRequest{Task: f.GetTask(), To: f.To()}); f.sole {
+			resp.Exports = append(resp.Exports, export)
+		} else {
+			resp.Spare = append(resp.Spare, export)
+		}
 	}
+	slices.Reverse(resp.GetExports())
+	slices.Reverse(resp.GetSpare())
 	return resp, nil
 }
 
-// onlyCopiesAt returns the deliveries that drop their copies to a destination, newest first.
-func onlyCopiesAt(r pebble.Reader, destination string) (sole []*queue.Delivery, _ error) {
+// underWay returns when the latest reading began that has files left to read, or 0.
+func underWay(folders []folder) (beganMs int64) {
+	for _, f := range folders {
+		if f.GetUnread() && !f.GetClosed() {
+			beganMs = max(beganMs, f.GetReadingMs())
+		}
+	}
+	return beganMs
+}
+
+// A folder is what a task has at a destination.
+type folder struct {
+	*queue.Delivery
+	committed uint32 // jobs of the task
+	sole      bool   // the stores no longer have the outputs of some
+}
+
+// findFolders returns the wanted deliveries of tasks that have outputs. Where two tasks have had one folder, the first to be opened
+// again gets it, so those with only copies come first, and then the newest.
+func findFolders(r pebble.Reader, wanted func(*queue.Delivery) bool) ([]folder, error) {
+	var sole, spare []folder
 	err := queue.List(r, "", 0, func(task uint64, p *queue.Progress) (bool, error) {
 		if p.GetDeliveries() == 0 || p.GetRetryOf() != 0 {
 			return true, nil
 		}
-		chain, err := queue.ReadChain(r, task)
-		if err != nil {
-			return false, err
+		found, err := foldersOf(r, task, wanted)
+		for _, f := range found {
+			if f.sole {
+				sole = append(sole, f)
+			} else {
+				spare = append(spare, f)
+			}
 		}
-		asked := chain[0].Info.GetDelivery()
-		if !asked.GetDropCopies() || asked.GetDestination() != destination {
-			return true, nil
-		}
-		if dropped, err := hasDropped(chain); !dropped {
-			return true, err
-		}
-		d := proto.CloneOf(asked) // if it has been given up
-		d.Task, d.Closed = task, true
-		all, err := queue.Deliveries(r, task)
-		if i := slices.IndexFunc(all, func(d *queue.Delivery) bool { return d.To() == asked.To() }); i >= 0 {
-			d = all[i]
-		}
-		sole = append(sole, d)
 		return true, err
 	})
-	return sole, err
+	return append(sole, spare...), err
+}
+
+// foldersOf includes a delivery that has been given up, if it had dropped copies by then.
+func foldersOf(r pebble.Reader, task uint64, wanted func(*queue.Delivery) bool) (found []folder, _ error) {
+	all, err := queue.Deliveries(r, task)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := queue.ReadChain(r, task)
+	if err != nil {
+		return nil, err
+	}
+	asked := chain[0].Info.GetDelivery()
+	if asked.GetDropCopies() && !slices.ContainsFunc(all, func(d *queue.Delivery) bool { return d.To() == asked.To() }) {
+		givenUp := proto.CloneOf(asked)
+		givenUp.Task, givenUp.Closed = task, true
+		all = append(all, givenUp)
+	}
+	for _, d := range only(all, wanted) {
+		f, dropped := folder{Delivery: d}, false
+		if asked.GetDropCopies() && asked.To() == d.To() {
+			if dropped = d.GetDropCopies() && d.GetNumber() != 0; !dropped {
+				dropped, err = hasDropped(chain)
+			}
+		}
+		for _, v := range chain {
+			f.committed += v.Progress.GetCommitted()
+		}
+		if f.sole = dropped || chain[0].Progress.GetRemovals() > 0; dropped || d.GetNumber() != 0 {
+			found = append(found, f)
+		}
+	}
+	return found, err
 }
 
 func hasDropped(chain queue.Chain) (dropped bool, _ error) {

@@ -137,6 +137,7 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 	stranded := &datasets.Stranded{Service: users.Datasets}
 	members.MayRemoveOrigin = stranded.MayRemove
 	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem, tail: tail, logged: m, disk: users.Disk, panics: &crash.Record{Log: n.Log}}
+	view.unreadMoves = users.UnreadMoves
 	path, h = api.NewOverviewHandler(view, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)

@@ -36,6 +36,8 @@ type overview struct {
 	live func(context.Context) (*api.GridState, error)
 	// stranded says why the origins that are down or draining cannot be done without, if so.
 	stranded func(context.Context, []*api.NodeState) string
+	// unreadMoves names the destinations whose only copies have yet to be read back.
+	unreadMoves func(context.Context) []string
 
 	spare        spareTicket
 	leadingSince atomic.Pointer[time.Time] // with its monotonic reading, since the clock may be set back
@@ -109,7 +111,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	found := o.gather(ctx, state.Nodes, r)
 	found.stranded = o.stranded(ctx, state.Nodes)
 	found.troubles = o.members.Troubles()
-	found.troubles = append(found.troubles, lackOfRoom(o.disk)...)
+	found.troubles = slices.Concat(found.troubles, lackOfRoom(o.disk), o.unreadMoves(ctx))
 	if err := o.panics.Recent(); err != nil {
 		found.troubles = append(found.troubles, "some of the leader's work keeps starting again, and its log has the details: "+err.Error())
 	}

@@ -40,7 +40,16 @@ func (d *Delivery) key() record.Key { return deliveryKeys(d.GetTask()).U32(d.Get
 // To names the delivery's folder as users do.
 func (d *Delivery) To() string { return d.GetDestination() + ":/" + d.GetFolder() }
 
-const maxDeliveries = 16
+const (
+	maxDeliveries = 16
+	folderTaken   = "another task is being delivered there"
+)
+
+// rereads reports whether c uses what lets a destination be read back after a move.
+func (c *Command) rereads() bool {
+	return c.GetExport().GetDelivery().GetReadingMs() != 0 ||
+		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return len(a.GetStores()) > 0 })
+}
 
 // Deliveries lists those of a task that is no retry.
 func Deliveries(r pebble.Reader, task uint64) (all []*Delivery, err error) {
@@ -234,7 +243,7 @@ func (s delivering) sealed(t *task, info *Info) {
 	t.progress.Deliveries = s.progressOf(original).GetDeliveries()
 	for _, d := range s.of(original) {
 		if !d.GetClaimed() && s.checkFree(original, d) != nil { // it had made nothing, and its folder has gone to another
-			d.Stopped = "another task is being delivered there"
+			d.Stopped = folderTaken
 		} else {
 			d.Closed, d.Stopped = false, ""
 			s.Set(d.openKey(), nil)
@@ -249,7 +258,9 @@ func (s delivering) begin(task uint64, d *Delivery) {
 	for _, id := range append([]uint64{task}, p.GetRetries()...) {
 		s.change(id, func(p *Progress) { p.Deliveries = d.GetNumber() })
 	}
-	s.Set(d.openKey(), nil)
+	if !d.GetClosed() {
+		s.Set(d.openKey(), nil)
+	}
 	s.put(d)
 }
 
@@ -270,15 +281,21 @@ func (s delivering) export(c *Export) error {
 	}
 	all := s.of(task)
 	i := slices.IndexFunc(all, func(old *Delivery) bool { return old.To() == d.To() })
+	if c.GetReplaces() != 0 && (i < 0 || all[i].GetNumber() != c.GetReplaces()) {
+		return nil
+	}
 	if !c.GetCancel() {
 		if i < 0 && len(all) >= maxDeliveries {
 			return record.Refuse(record.ErrTooEarly, "task %d has %d deliveries, which is the limit: forget one with `tess export --cancel`", task, len(all))
 		}
-		if err := s.checkFree(task, d); err != nil {
+		if err := s.checkFree(task, d); err != nil && d.GetReadingMs() == 0 {
 			return err
+		} else if err != nil { // a reading must not leave it as done
+			d.Closed, d.Stopped = true, folderTaken
 		}
 	}
 	if i >= 0 {
+		d.Unread = d.GetUnread() || all[i].GetUnread()
 		d.DropCopies = all[i].GetDropCopies() // as the task was submitted
 		s.Delete(all[i].key())
 		s.Delete(all[i].openKey())
@@ -302,6 +319,10 @@ func (s delivering) advance(c *Delivered) {
 		if url := a.GetUrl(); url != "" && cmp.Or(d.GetUrl(), url) != url {
 			s.DeleteAll(d.deliveredKeys())
 			d.Jobs, d.Bytes, d.Removed = 0, 0, 0
+			d.Stores, d.Unread = nil, s.counters.GetVersion() >= formatPast09
+		}
+		if len(d.GetStores()) == 0 {
+			d.Stores = a.GetStores()
 		}
 		d.Url = cmp.Or(a.GetUrl(), d.GetUrl())
 		s.mark(d, slices.Concat(a.GetJobs(), a.GetReadBack()))
@@ -313,6 +334,7 @@ func (s delivering) advance(c *Delivered) {
 		}
 		d.Bytes, d.Claimed = d.GetBytes()+a.GetBytes(), d.GetClaimed() || a.GetClaimed()
 		d.Removed += a.GetRemoved()
+		d.Unread = d.GetUnread() && d.GetJobs() < s.committed(chain)
 		if a.GetClose() && int(a.GetRetries()) == len(chain)-1 {
 			d.Removed -= min(a.GetFound(), d.GetRemoved())
 			d.Closed, d.Stopped = true, clip(a.GetStopped())
@@ -321,6 +343,13 @@ func (s delivering) advance(c *Delivered) {
 		}
 		s.put(d)
 	}
+}
+
+func (s delivering) committed(chain []uint64) (jobs uint32) {
+	for _, id := range chain {
+		jobs += s.progressOf(id).GetCommitted()
+	}
+	return jobs
 }
 
 func (s delivering) mark(d *Delivery, jobs []uint32) {

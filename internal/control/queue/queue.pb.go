@@ -1084,10 +1084,13 @@ type Delivery struct {
 	Claimed          bool                   `protobuf:"varint,7,opt,name=claimed,proto3" json:"claimed,omitempty"` // the folder has the task's mark
 	Jobs             uint32                 `protobuf:"varint,8,opt,name=jobs,proto3" json:"jobs,omitempty"`       // that it has done
 	Bytes            int64                  `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`   // nothing is left to do, until a retry
-	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`  // why it was closed with something left
-	Removed          uint32                 `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"` // of its jobs, those that the folder lacks because their outputs had been removed
-	Url              string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`          // the destination's, when its jobs were done; empty if that is not known
+	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`                        // nothing is left to do, until a retry
+	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                       // why it was closed with something left
+	Removed          uint32                 `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"`                      // of its jobs, those that the folder lacks because their outputs had been removed
+	Url              string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`                               // the destination's, when its jobs were done; empty if that is not known
+	Stores           []string               `protobuf:"bytes,14,rep,name=stores,proto3" json:"stores,omitempty"`                         // those that could use the destination then, if it is a folder on their machines
+	Unread           bool                   `protobuf:"varint,15,opt,name=unread,proto3" json:"unread,omitempty"`                        // it has begun again, and has yet to catch up with the jobs that have committed
+	ReadingMs        int64                  `protobuf:"varint,16,opt,name=reading_ms,json=readingMs,proto3" json:"reading_ms,omitempty"` // if it was opened to read a whole destination back, when that began
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1213,11 +1216,33 @@ func (x *Delivery) GetUrl() string {
 	return ""
 }
 
+func (x *Delivery) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *Delivery) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
+}
+
+func (x *Delivery) GetReadingMs() int64 {
+	if x != nil {
+		return x.ReadingMs
+	}
+	return 0
+}
+
 // Export opens a delivery, or forgets one.
 type Export struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Delivery      *Delivery              `protobuf:"bytes,1,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	Cancel        bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Replaces      uint32                 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"` // if set, nothing happens unless the delivery to that folder still has this number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,6 +1289,13 @@ func (x *Export) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *Export) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 // Delivered is what some deliveries have done since they were last logged.
@@ -1326,6 +1358,7 @@ type Advance struct {
 	Removed       uint32                 `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"` // how many of jobs had no outputs left to copy
 	Found         uint32                 `protobuf:"varint,12,opt,name=found,proto3" json:"found,omitempty"`     // how many such jobs, of all so far, the folder has turned out to hold
 	Url           string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`          // the destination's, for all this. What the delivery has done at another no longer counts.
+	Stores        []string               `protobuf:"bytes,14,rep,name=stores,proto3" json:"stores,omitempty"`    // as in Delivery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1482,13 @@ func (x *Advance) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *Advance) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
 }
 
 // Prolong puts off a task's expiry.
@@ -6149,7 +6189,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"DropCopies\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xe1\x02\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xb0\x03\n" +
 	"\bDelivery\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x1f\n" +
@@ -6165,12 +6205,17 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	" \x01(\bR\x06closed\x12\x18\n" +
 	"\astopped\x18\v \x01(\tR\astopped\x12\x18\n" +
 	"\aremoved\x18\f \x01(\rR\aremoved\x12\x10\n" +
-	"\x03url\x18\r \x01(\tR\x03url\"U\n" +
+	"\x03url\x18\r \x01(\tR\x03url\x12\x16\n" +
+	"\x06stores\x18\x0e \x03(\tR\x06stores\x12\x16\n" +
+	"\x06unread\x18\x0f \x01(\bR\x06unread\x12\x1d\n" +
+	"\n" +
+	"reading_ms\x18\x10 \x01(\x03R\treadingMs\"q\n" +
 	"\x06Export\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"?\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"?\n" +
 	"\tDelivered\x122\n" +
-	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xba\x02\n" +
+	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xd2\x02\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -6185,7 +6230,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	" \x01(\tR\x06region\x12\x18\n" +
 	"\aremoved\x18\v \x01(\rR\aremoved\x12\x14\n" +
 	"\x05found\x18\f \x01(\rR\x05found\x12\x10\n" +
-	"\x03url\x18\r \x01(\tR\x03url\"6\n" +
+	"\x03url\x18\r \x01(\tR\x03url\x12\x16\n" +
+	"\x06stores\x18\x0e \x03(\tR\x06stores\"6\n" +
 	"\aProlong\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x03R\x06keepMs\"4\n" +

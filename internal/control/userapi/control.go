@@ -81,7 +81,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			}
 		}
 		if action == queue.Control_ACTION_REMOVE {
-			if warnings, err = checkRemoval(r, v, req); err == nil {
+			if warnings, err = svc.checkRemoval(r, v, req); err == nil {
 				recalls, err = chain.Recalls(req.GetJobs())
 			}
 		}

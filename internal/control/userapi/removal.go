@@ -10,15 +10,14 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
-	"example.org/tess/internal/control/delivery"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
 
 // checkRemoval refuses to remove outputs that a dataset is made of, unless the request is forced.
 // It then says which datasets that spoils.
-func checkRemoval(r pebble.Reader, task *queue.View, req *api.ControlRequest) (warnings []string, err error) {
-	if err := delivery.CheckRemoval(r, task); err != nil && !req.GetForce() {
+func (svc *Service) checkRemoval(r pebble.Reader, task *queue.View, req *api.ControlRequest) (warnings []string, err error) {
+	if err := svc.delivery.CheckRemoval(r, task); err != nil && !req.GetForce() {
 		return nil, err
 	}
 	var datasets []*catalog.Header

@@ -89,7 +89,7 @@ func New(cfg Config) *Service {
 	}
 	logQuotas := func(ctx context.Context) error { return svc.delivery.LogQuotas(ctx, false) }
 	svc.Datasets = datasets.New(datasets.Config{LogQuotas: logQuotas, Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings, Withdraw: cfg.Withdraw})
-	svc.delivery = delivery.New(delivery.Config{Front: svc.front, Tasks: svc, Stores: storeclient.New(toStores, cfg.Directory), LockOutputs: svc.outputs.lock})
+	svc.delivery = delivery.New(delivery.Config{Front: svc.front, Tasks: svc, Known: cfg.Known, Stores: storeclient.New(toStores, cfg.Directory), LockOutputs: svc.outputs.lock})
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {
 		svc.settled.wake(news.Settled...)
@@ -159,3 +159,6 @@ func readChain(ctx context.Context, r pebble.Reader, task uint64) (queue.Chain, 
 	}
 	return chain, checkReader(ctx, task, chain[0].Progress)
 }
+
+// UnreadMoves is that of delivery.Service.
+func (svc *Service) UnreadMoves(ctx context.Context) []string { return svc.delivery.UnreadMoves(ctx) }

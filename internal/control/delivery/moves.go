@@ -1,0 +1,176 @@
+package delivery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/dial"
+)
+
+// A delivery counts only where it was done. The log has that place, and leftBehind compares it with the layout. So from the moment that a move
+// is logged, such a delivery is not done for anybody: not for its status, for `tess rm` or for its task's expiry.
+//
+// The leader then opens it again, which reads back what the new place has and copies the rest. Nothing depends on how soon it does so,
+// or on any leader having seen the move happen: each new one compares all deliveries with the layout.
+
+// moves is what a leader knows of the destinations that have moved.
+type moves struct {
+	followed atomic.Pointer[api.Directory] // with which every delivery has been compared
+	unread   sync.Map                      // by target: the deliveries of only copies that have begun again
+}
+
+func (m *moves) hasFollowed(d *api.Directory) bool { return places(m.followed.Load()) == places(d) }
+
+// hosts names the stores on whose machines a destination is a folder.
+func hosts(d *api.Directory, to *api.Destination) (names []string) {
+	if path.IsAbs(to.GetUrl()) {
+		for _, n := range reaching(to, d.Servers(api.Role_ROLE_STORE, "")) {
+			names = append(names, n.GetName())
+		}
+	}
+	return names
+}
+
+// places changes whenever leftBehind may come to say otherwise of a delivery.
+func places(d *api.Directory) (all string) {
+	for _, to := range d.GetLayout().GetDestinations() {
+		all += fmt.Sprintf("%q %q %q\n", to.GetName(), to.GetUrl(), hosts(d, to))
+	}
+	return all
+}
+
+// leftBehind reports whether a delivery was done where its destination no longer is.
+func (svc *Service) leftBehind(d *queue.Delivery) bool { return leftBehind(svc.Front.Directory(), d) }
+
+func leftBehind(directory *api.Directory, d *queue.Delivery) bool {
+	to := directory.Destination(d.GetDestination())
+	switch {
+	case to == nil:
+		return false
+	case d.GetUrl() == "": // release 0.7 did not note it, so any move may have come since
+		return d.GetClaimed() && slices.ContainsFunc(directory.GetFormerDestinations(), func(was *api.Destination) bool { return was.GetName() == to.GetName() })
+	case d.GetUrl() != to.GetUrl():
+		return true
+	}
+	now := hosts(directory, to) // the same path may be another disk on other machines
+	return len(d.GetStores()) > 0 && !slices.ContainsFunc(d.GetStores(), func(name string) bool { return slices.Contains(now, name) })
+}
+
+// doubtMoved corrects a status for the deliveries that are about to be opened again, or have been since it was read.
+func (svc *Service) doubtMoved(r pebble.Reader, s *api.TaskStatus) error {
+	all, err := queue.Deliveries(r, cmp.Or(s.GetRetryOf(), s.GetTask()))
+	for _, d := range all {
+		status := s.Delivery(d.To())
+		if reopened := status.GetState() == api.DeliveryDone && !d.GetClosed(); status != nil && (reopened || svc.leftBehind(d)) {
+			status.State, status.Delivered, status.Bytes, status.Removed, status.Reason = api.DeliveryCopying, 0, 0, 0, ""
+		}
+	}
+	return err
+}
+
+// followMoves runs for one leadership.
+func (svc *Service) followMoves(ctx context.Context) {
+	defer svc.moves.followed.Store(nil)
+	for failures := 0; ctx.Err() == nil; {
+		changed := svc.Front.Node.Changed()
+		if now := svc.Front.Directory(); !svc.moves.hasFollowed(now) {
+			err := svc.reopenLeftBehind(ctx)
+			if svc.Front.Note(ctx, "open the deliveries whose destinations have moved", err); err != nil {
+				failures++
+				_ = dial.Pause(ctx, failures, time.Minute) // the loop checks ctx
+			} else {
+				failures = 0
+				svc.moves.followed.Store(now)
+			}
+			continue
+		}
+		select {
+		case <-changed:
+		case <-time.After(svc.patience()): // the node may hear of the log's layout late
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (svc *Service) reopenLeftBehind(ctx context.Context) error {
+	found, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) ([]folder, error) {
+		return findFolders(r, func(d *queue.Delivery) bool {
+			if d.GetNumber() == 0 { // the log has no place for one that was given up
+				d.Url = svc.moves.followed.Load().Destination(d.GetDestination()).GetUrl()
+			}
+			return d.GetUnread() || svc.leftBehind(d)
+		})
+	})
+	began := svc.Front.Log.Now()
+	for i := 0; i < len(found) && err == nil; i++ {
+		if f := found[i]; svc.leftBehind(f.Delivery) {
+			err = svc.reopen(ctx, f, began, f.GetNumber()) // unless its owner has given it up meanwhile
+		} else {
+			svc.watch(f)
+		}
+	}
+	return err
+}
+
+// reopen begins a delivery again, as part of a reading. It goes on dropping copies only if it has not been given up.
+func (svc *Service) reopen(ctx context.Context, f folder, reading time.Time, replaces uint32) error {
+	export := &queue.Export{Delivery: &queue.Delivery{Task: f.GetTask(), Destination: f.GetDestination(), Folder: f.GetFolder(), AllowEqualInputs: f.GetAllowEqualInputs()}}
+	if svc.Known(queue.Mended) {
+		export.Replaces, export.Delivery.Unread, export.Delivery.ReadingMs = replaces, f.committed > 0, reading.UnixMilli()
+	}
+	_, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Export{Export: export}})
+	if svc.watch(f); errors.Is(err, record.ErrNotFound) { // its task has been removed
+		return nil
+	}
+	return err
+}
+
+func (svc *Service) watch(f folder) {
+	if f.sole {
+		svc.moves.unread.Store(target{f.GetTask(), f.To()}, new(int))
+	}
+}
+
+// UnreadMoves says, for the grid's check, which destinations have only copies that have yet to be read back.
+func (svc *Service) UnreadMoves(ctx context.Context) (problems []string) {
+	const mostTries = 8
+	for try := 1; !svc.moves.hasFollowed(svc.Front.Directory()); try++ {
+		if try > mostTries || dial.Pause(ctx, try, time.Second/2) != nil {
+			return []string{"the leader is still looking for deliveries whose destinations have moved"}
+		}
+	}
+	tasks := map[string][]uint64{}
+	for key, watch := range svc.moves.unread.Range {
+		var all []*queue.Delivery
+		if err := svc.Front.Log.View(func(r pebble.Reader) (err error) {
+			all, err = queue.Deliveries(r, key.(target).task)
+			return err
+		}); err != nil {
+			return []string{"the leader cannot read the deliveries: " + err.Error()}
+		}
+		if i := slices.IndexFunc(all, func(d *queue.Delivery) bool { return d.To() == key.(target).to && d.GetUnread() }); i >= 0 {
+			tasks[all[i].GetDestination()] = append(tasks[all[i].GetDestination()], all[i].GetTask())
+		} else {
+			svc.moves.unread.CompareAndDelete(key, watch) // unless it has just begun again
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(tasks)) {
+		problems = append(problems, fmt.Sprintf("destination %s has the only copies of outputs that have yet to be read back, so keep its old storage: "+
+			"see `tess why %d`, one of %d such tasks", name, slices.Min(tasks[name]), len(tasks[name])))
+	}
+	return problems
+}

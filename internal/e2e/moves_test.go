@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/webdav"
+
+	"example.org/tess/api"
+)
+
+// shutDav serves a folder, and refuses the paths that hold the text in shut.
+func shutDav(t *testing.T, dir string) (url string, shut *atomic.Value) {
+	t.Helper()
+	shut = new(atomic.Value)
+	shut.Store("/")
+	dav := &webdav.Handler{FileSystem: webdav.Dir(dir), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if text := shut.Load().(string); text != "" && strings.Contains(r.URL.Path, text) {
+			http.Error(w, "shut", http.StatusServiceUnavailable)
+			return
+		}
+		dav.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, shut
+}
+
+// Bug 6602.
+func TestADeliveryCountsOnlyWhereItWasDone(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	url, shut := shutDav(t, next)
+	late := g.submit("echo >o", "--wait", "--deliver", "disk:late", "--keep", "1h")
+	must(0, g.moveTo(t.Context(), url))
+	g.says(1, "has not all been delivered", "rm", late)
+	if status := g.Run("status", late); strings.Contains(status, "1 job delivered") {
+		t.Errorf("it is at no destination, and its status is:\n%s", status)
+	}
+	must(0, os.RemoveAll(g.disk))
+	shut.Store("")
+	g.Run("wait", late)
+	must(os.Stat(next + "/late/0/o"))
+	g.Run("rm", late)
+}
+
+// Bug 6602.
+func TestNoTaskExpiresBeforeItHasFollowedAMove(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	url, shut := shutDav(t, next)
+	late := g.submit("echo >o", "--wait", "--deliver", "disk:late", "--keep", "15s")
+	must(0, g.moveTo(t.Context(), url))
+	gone := func(task string) func() bool {
+		return func() bool { _, _, code := g.Try("status", task); return code == 1 }
+	}
+	g.Eventually("a later task to expire", gone(g.submit("echo >o", "--wait", "--keep", "16s")))
+	shut.Store("")
+	g.Eventually("the task to expire", gone(late))
+	must(os.Stat(next + "/late/0/o"))
+}
+
+// Bug 4953.
+func TestOnlyCopiesFollowAMoveUnaskedAndTheCheckFailsUntilThen(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.makeDurable()
+	url, shut := shutDav(t, next)
+	kept, givenUp := g.submit(someFiles, "--wait", "--deliver", "disk:kept", "--drop-copies"), g.submit(someFiles, "--wait", "--deliver", "disk:given-up", "--drop-copies")
+	g.Run("export", "--cancel", givenUp, "disk:given-up")
+	g.Eventually("the copies to go", func() bool { return g.storesUse() < 70000 })
+	must(0, g.moveTo(t.Context(), url))
+	g.says(1, "keep its old storage", "grid", "--check")
+	shut.Store("")
+	g.Eventually("the check to pass", func() bool { _, _, code := g.Try("grid", "--check"); return code == 0 })
+	must(0, os.RemoveAll(g.disk))
+	for _, task := range []string{kept, givenUp} {
+		g.Eventually("the new url to be read", func() bool { _, _, code := g.Try("get", task, t.TempDir()); return code == 0 })
+	}
+}
+
+// Bug 6603.
+func TestVerifyReadsAllThoughTheURLIsTheSame(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	g.makeDurable()
+	g.submit(someFiles, "--wait", "--deliver", "disk:sole", "--drop-copies")
+	g.submit("echo >o", "--wait", "--deliver", "disk:spare")
+	g.Eventually("the copies to go", func() bool { return g.storesUse() < 70000 })
+	g.says(0, "those of 2 were read now", "admin", "verify", "disk")
+	must(0, errors.Join(os.Remove(g.disk+"/sole/0/run"), os.Remove(g.disk+"/spare/0/o")))
+	g.says(1, "1 task are not whole", "admin", "verify", "disk")
+	must(os.Stat(g.disk + "/spare/0/o"))
+}
+
+func TestVerifyFollowsAReadingThatIsUnderWay(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	url, shut := shutDav(t, t.TempDir())
+	shut.Store("")
+	must(0, g.moveTo(t.Context(), url))
+	first := g.submit("echo >o", "--wait", "--deliver", "disk:first")
+	g.submit("echo >o", "--wait", "--deliver", "disk:second")
+	shut.Store("second")
+	must(g.Admin.Outputs.Verify(t.Context(), &api.VerifyRequest{Destination: "disk"}))
+	g.Run("wait", first)
+	time.Sleep(2 * time.Millisecond) // readings are told apart by their times
+	for _, again := range []bool{false, true} {
+		resp := must(g.Admin.Outputs.Verify(t.Context(), &api.VerifyRequest{Destination: "disk", Again: again}))
+		if resumed := resp.GetVerified() == 1 && len(resp.GetSpare()) == 1; resumed == again {
+			t.Errorf("with again %v, it answers %v", again, resp)
+		}
+	}
+}
+
+func TestAFolderThatWasClearedForAnotherTaskFailsNoVerify(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.submit("echo 1 >o", "--wait", "--deliver", "disk:skim")
+	must(0, os.RemoveAll(g.disk+"/skim"))
+	second := g.submit("echo 2 >o", "--wait", "--deliver", "disk:skim")
+	must(0, g.moveTo(t.Context(), next))
+	g.says(0, "1 task could not be delivered again", "admin", "verify", "disk")
+	g.disk = next
+	g.likeGet(second, "skim")
+}
