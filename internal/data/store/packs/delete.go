@@ -1,10 +1,9 @@
 package packs
 
 import (
+	"encoding/binary"
 	"errors"
-	"io/fs"
 	"math"
-	"os"
 	"slices"
 	"strings"
 
@@ -45,36 +44,8 @@ func (s *Store) LastTombstone() uint64 {
 // is a key, or a prefix ending in "/". Their objects are deleted and refused from now on.
 func (s *Store) ApplyTombstones(tombstones []string, after, last uint64) error {
 	for _, t := range tombstones {
-		if prefix, ok := strings.CutPrefix(t, api.Revival); ok {
-			err := s.update(func(c *change) ([]Object, error) {
-				s.lifted = true
-				return nil, c.liftTombstones(prefix)
-			})
-			if err != nil {
-				return err
-			}
-			continue
-		}
-		for more := t != ""; more; {
-			err := s.update(func(c *change) (gone []Object, err error) {
-				const batch = 1024 // uploads get a turn between batches
-				prefix := keyPrefix(t)
-				if strings.HasSuffix(t, "/") {
-					prefix = prefix[:len(prefix)-1]
-				}
-				if err := c.addTombstone(t); err != nil {
-					return nil, err
-				}
-				gone, err = list(c, within(prefix), batch)
-				more = len(gone) == batch
-				for _, o := range gone {
-					c.remove(o)
-				}
-				return gone, err
-			})
-			if err != nil {
-				return err
-			}
+		if err := s.applyTombstone(t); err != nil {
+			return err
 		}
 	}
 	return s.update(func(*change) ([]Object, error) {
@@ -85,29 +56,60 @@ func (s *Store) ApplyTombstones(tombstones []string, after, last uint64) error {
 	})
 }
 
-// addTombstone keeps only the widest: that of a task replaces those of all its jobs and attempts.
-func (c *change) addTombstone(t string) error {
-	if covered, err := deleted(c, t); covered || err != nil {
-		return err
+// applyTombstone keeps only the widest: that of a task replaces those of all its jobs and attempts.
+func (s *Store) applyTombstone(t string) error {
+	if prefix, ok := strings.CutPrefix(t, api.Revival); ok {
+		return s.inSlices(within([]byte("t"+prefix)), func(c *change, key, _ []byte) ([]Object, error) {
+			s.lifted = true
+			return nil, c.Delete(key, nil)
+		})
+	} else if t == "" {
+		return nil
 	}
-	if strings.HasSuffix(t, "/") {
-		if err := c.liftTombstones(t); err != nil {
-			return err
+	err := s.update(func(c *change) ([]Object, error) {
+		if covered, err := deleted(c, t); covered || err != nil {
+			return nil, err
 		}
+		return nil, c.Set([]byte("t"+t), nil, nil)
+	})
+	objects := keyPrefix(t)
+	if err == nil && strings.HasSuffix(t, "/") {
+		narrower := within([]byte("t" + t))
+		narrower.LowerBound, objects = append(narrower.LowerBound, 0), objects[:len(objects)-1]
+		err = s.inSlices(narrower, func(c *change, key, _ []byte) ([]Object, error) { return nil, c.Delete(key, nil) })
 	}
-	return c.Set([]byte("t"+t), nil, nil)
-}
-
-// liftTombstones lets new objects have names under a prefix.
-func (c *change) liftTombstones(prefix string) error {
-	it, err := c.NewIter(within([]byte("t" + prefix)))
 	if err != nil {
 		return err
 	}
-	for ok := it.First(); ok; ok = it.Next() {
-		_ = c.Delete(it.Key(), nil)
+	return s.inSlices(within(objects), func(c *change, key, value []byte) ([]Object, error) {
+		o, err := decode(key, value)
+		c.remove(o)
+		return []Object{o}, err
+	})
+}
+
+// inSlices is update for each of some keys of the index. Uploads get a turn between slices.
+func (s *Store) inSlices(bounds *pebble.IterOptions, edit func(c *change, key, value []byte) ([]Object, error)) (err error) {
+	const slice = 1024
+	for more := true; more && err == nil; {
+		err = s.update(func(c *change) (gone []Object, _ error) {
+			it, err := s.index.NewIter(bounds)
+			if err != nil {
+				return nil, err
+			}
+			more = it.First()
+			for i := 0; more && i < slice && err == nil; i, more = i+1, it.Next() {
+				var some []Object
+				some, err = edit(c, it.Key(), it.Value())
+				gone = append(gone, some...)
+			}
+			if more {
+				bounds = &pebble.IterOptions{LowerBound: slices.Clone(it.Key()), UpperBound: bounds.UpperBound}
+			}
+			return gone, errors.Join(err, it.Close())
+		})
 	}
-	return it.Close()
+	return err
 }
 
 // keepLifts makes lifted tombstones stay lifted, which must come before anything is stored under them.
@@ -123,10 +125,11 @@ func (s *Store) keepLifts() error {
 
 // Shed deletes good copies that no tombstone covers. Their names stay usable.
 //
-// The index is flushed first. A tombstone is applied again after a crash, but nothing would tell this store that it lists copies whose bytes are gone.
+// The index is flushed before their bytes are freed. A tombstone is applied again after a crash, but nothing would tell this store that it lists copies whose bytes are gone.
 func (s *Store) Shed(ids []ID) error {
-	return s.update(func(c *change) (gone []Object, _ error) {
-		c.lasting = true
+	s.freeing.Lock()
+	defer s.freeing.Unlock()
+	err := s.update(func(c *change) (gone []Object, _ error) {
 		for _, id := range ids {
 			o, err := find(c, id)
 			if err == nil {
@@ -138,6 +141,14 @@ func (s *Store) Shed(ids []ID) error {
 		}
 		return gone, nil
 	})
+	if err == nil {
+		err = s.enter()
+	}
+	if err != nil {
+		return err
+	}
+	defer s.life.RUnlock()
+	return s.index.Flush()
 }
 
 // drop forgets a bad copy, so that another store's can replace it. Its bytes
@@ -210,7 +221,7 @@ func (c *change) forget(id ID) ([]Object, error) {
 	return []Object{bad}, nil
 }
 
-// update applies a change, and frees the bytes of the objects that it returns.
+// update applies a change. The bytes of the objects that it returns are freed later.
 func (s *Store) update(edit func(*change) ([]Object, error)) error {
 	if err := s.enter(); err != nil {
 		return err
@@ -223,56 +234,11 @@ func (s *Store) update(edit func(*change) ([]Object, error)) error {
 	if err != nil {
 		return errors.Join(err, c.Close())
 	}
-	byPack := map[uint64][]Object{}
 	for _, o := range gone {
-		byPack[o.pack] = append(byPack[o.pack], o)
+		_ = c.Set(garbageKey(o), binary.BigEndian.AppendUint64(nil, uint64(o.Size)), nil)
 	}
-	if err := s.apply(c); err != nil {
-		return err
+	if len(gone) > 0 {
+		s.startFreeing()
 	}
-	if c.lasting {
-		if err := s.index.Flush(); err != nil {
-			return err
-		}
-	}
-	for id, objects := range byPack {
-		if err := s.reclaim(id, objects); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			s.cfg.Log.Warn("cannot free the space of deleted objects", "pack", s.packPath(id), "error", err)
-		}
-	}
-	return nil
-}
-
-// reclaim removes a pack with no object or bad copy in it, and otherwise frees the
-// blocks under the objects that are gone. No live byte ever moves.
-func (s *Store) reclaim(id uint64, gone []Object) error {
-	it, err := s.index.NewIter(within(packPrefix(id)))
-	if err != nil {
-		return err
-	}
-	live := it.First()
-	if err := it.Close(); err != nil {
-		return err
-	}
-	pinned, err := unscanned(s.index, id)
-	if err != nil {
-		return err
-	}
-	if !live && !pinned {
-		if id == s.state.Settled {
-			s.closePack()
-		}
-		return s.dir.Remove(packName(id))
-	}
-	pack, err := s.dir.OpenFile(packName(id), os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer pack.Close()
-	for _, o := range gone {
-		if err := punch(pack, o.offset, o.Size); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.apply(c)
 }

@@ -21,6 +21,7 @@ import (
 //	'o' key 0 hash     where an object lies
 //	'd' key 0 hash     where a bad copy lies, until a good one is known
 //	'p' pack offset    that a pack holds a live object or a bad copy there
+//	'g' pack offset    garbage: the size of a deleted object whose bytes are still there
 //	'u' pack           that a part of a pack could not be read, so it may hold more
 //	't' key            a tombstone
 //	's'                the state, written with every change
@@ -144,7 +145,6 @@ func (s *Store) List(after ID, limit int) ([]Object, error) {
 type change struct {
 	*pebble.Batch
 	objects, bytes int64
-	lasting        bool // it must be on disk before any bytes are freed
 }
 
 func (s *Store) begin() *change { return &change{Batch: s.index.NewIndexedBatch()} }
@@ -221,6 +221,9 @@ func (s *Store) load() error {
 		s.index = nil
 		return errors.Join(err, index.Close())
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startFreeing()
 	return nil
 }
 
@@ -264,7 +267,8 @@ func (s *Store) eachPack(from uint64, enter func(dir string) error, visit func(i
 func (s *Store) replay() error {
 	err := s.eachPack(s.state.Settled, s.syncFolder, func(id uint64) error {
 		s.state.NextPack = max(s.state.NextPack, id+1)
-		return s.replayPack(id)
+		_, err := s.replayPack(id)
+		return err
 	})
 	if err != nil {
 		return err
@@ -290,51 +294,78 @@ func (s *Store) numbered(dir string, from uint64) ([]uint64, error) {
 	return numbers, err
 }
 
-func (s *Store) replayPack(id uint64) error {
+// replayPack indexes what a pack has and the index lacks, and returns by how many the objects have grown. It reads without s.mu.
+// No bytes may be freed meanwhile.
+func (s *Store) replayPack(id uint64) (added int64, _ error) {
 	pack, err := s.dir.Open(packName(id))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer pack.Close()
 	// A process that was killed may have left bytes that no fsync covered, and
 	// whatever is in the index earns a receipt.
 	if err := s.cfg.Sync(pack); err != nil {
-		return err
+		return 0, err
 	}
-	c := s.begin()
 	reader := &notingReader{file: pack}
 	err = scan(reader, id, func(o Object) error {
-		old, err := find(c, o.ID)
-		if err != nil && !errors.Is(err, ErrNotFound) {
+		if lacks, err := lacks(s.index, o); !lacks || err != nil {
 			return err
 		}
-		known := err == nil
-		dead, err := deleted(c, o.Key)
-		if err != nil {
-			return err
-		}
-		if dead || old == o {
-			return nil
-		}
-		switch failure := parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash); {
-		case failure != nil:
-			if rotten(failure) {
-				s.rotten.Store(o.ID, true)
-			}
-			_, err = c.setAside(o) // packs are not freed here, since later ones may hold what is not indexed yet
-			return err
-		case known:
-			c.remove(old)
-			fallthrough
-		default:
-			c.add(o)
-		}
-		return nil
+		grown, err := s.adopt(o, parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash))
+		added += grown
+		return err
 	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.begin()
 	if reader.failed {
 		_ = c.Set(unscannedKey(id), nil, nil)
 	} else if err == nil {
 		_ = c.Delete(unscannedKey(id), nil)
 	}
-	return errors.Join(err, s.apply(c))
+	return added, errors.Join(err, s.apply(c))
+}
+
+// lacks reports whether an object that has been found in a pack is neither listed there nor deleted.
+func lacks(index pebble.Reader, o Object) (bool, error) {
+	if old, err := find(index, o.ID); old == o || ignore(err, ErrNotFound) != nil {
+		return false, err
+	}
+	dead, err := deleted(index, o.Key)
+	garbage, garbageErr := has(index, garbageKey(o))
+	return !dead && !garbage, errors.Join(err, garbageErr)
+}
+
+func has(index pebble.Reader, key []byte) (bool, error) {
+	_, closer, err := index.Get(key)
+	if err != nil {
+		return false, ignore(err, pebble.ErrNotFound)
+	}
+	return true, closer.Close()
+}
+
+// adopt lists an object that has been found in a pack, or sets it aside if its reading has failed.
+func (s *Store) adopt(o Object, failure error) (added int64, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if lacks, err := lacks(s.index, o); !lacks || err != nil {
+		return 0, err
+	}
+	c := s.begin()
+	old, err := find(c, o.ID)
+	switch {
+	case failure != nil:
+		if rotten(failure) {
+			s.rotten.Store(o.ID, true)
+		}
+		_, err = c.setAside(o) // packs are not freed here, since later ones may hold what is not indexed yet
+	case err == nil:
+		c.remove(old)
+		c.add(o)
+	case errors.Is(err, ErrNotFound):
+		c.add(o)
+		err = nil
+	}
+	return c.objects, errors.Join(err, s.apply(c))
 }

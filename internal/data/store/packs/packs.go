@@ -27,6 +27,7 @@ import (
 	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/pebbleio"
+	"example.org/tess/internal/platform/turn"
 )
 
 // MaxKey is the longest key, in bytes.
@@ -74,6 +75,8 @@ type Store struct {
 	cfg Config
 	dir *folder.Folder // all its files are reached through this, since cfg.Dir may come to be another disk's
 
+	remove func(name string) error // dir's, unless a test wants a disk that is slow to free
+
 	// life is held for reading around every use of index, and for writing to
 	// close or rebuild it. It is taken before mu.
 	life    sync.RWMutex
@@ -83,6 +86,7 @@ type Store struct {
 
 	losses, rebuilds atomic.Uint64
 	dropping         sync.Mutex // taken before life, so that Dropped lists all that Losses has counted
+	freeing          turn.Lock  // taken before life, while bytes are freed or none may be
 	health           health
 	reads, writes    diskturns.Turns // writes are those of large objects: small ones queue for one commit
 	rotten           sync.Map        // by ID, the dropped copies whose bytes are known to be wrong or gone
@@ -94,6 +98,7 @@ type Store struct {
 	state    state
 	lifted   bool // a tombstone may be gone from the index only in memory
 	buf      []byte
+	freed    chan struct{} // closed when no garbage is left; nil if none is being freed
 
 	objects, bytes, arriving, removed atomic.Int64
 
@@ -114,6 +119,9 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.freeing.Lock()
+	defer s.freeing.Unlock()
+	s.remove = s.dir.Remove
 	err = errors.Join(s.dir.MkdirAll("packs", 0o700), s.dir.RemoveAll("incoming"), s.dir.Mkdir("incoming", 0o700), s.syncFolder("."))
 	if err == nil {
 		if err = s.load(); err == nil {

@@ -248,6 +248,7 @@ func TestTombstonesDeleteWhatTheyCoverAndFreeItsRoom(t *testing.T) {
 	_, err := put(s, "task/2/0/", large)
 	check(t, err)
 	check(t, s.ApplyTombstones([]string{"task/"}, 7, 8))
+	awaitFreed(s)
 	if left := packBytes(t, dir); left != 0 {
 		t.Fatalf("%d bytes of packs are left", left)
 	}
@@ -296,11 +297,13 @@ func TestABadCopyKeepsItsBytesUntilItIsForgotten(t *testing.T) {
 		check(t, s.Close())
 		s = open(t, Config{Dir: dir})
 		check(t, s.ApplyTombstones([]string{"task/2/"}, 0, 1))
+		awaitFreed(s)
 		kept, err := os.ReadFile(path)
 		if err != nil || string(kept[:o.offset+o.Size]) != string(data[:o.offset+o.Size]) {
 			t.Errorf("%d bytes: the bad copy went with its neighbours: %v", bytes, err)
 		}
 		check(t, s.Forget(id))
+		awaitFreed(s)
 		if left := packBytes(t, dir); left != 0 {
 			t.Errorf("%d bytes: packs of %d bytes are left", bytes, left)
 		}

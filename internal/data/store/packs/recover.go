@@ -9,8 +9,6 @@ import (
 	"math"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/platform/pebbleio"
 )
@@ -104,17 +102,10 @@ func ignore(err, expected error) error {
 
 func unscannedKey(pack uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'u'}, pack) }
 
-// unscanned reports whether a pack may hold objects that the index lacks.
-func unscanned(index pebble.Reader, pack uint64) (bool, error) {
-	_, closer, err := index.Get(unscannedKey(pack))
-	if err != nil {
-		return false, ignore(err, pebble.ErrNotFound)
-	}
-	return true, closer.Close()
-}
-
 // Rescan goes through the packs again of which a part could not be read when they were indexed.
 func (s *Store) Rescan() error {
+	s.freeing.Lock()
+	defer s.freeing.Unlock()
 	if err := s.enter(); err != nil {
 		return err
 	}
@@ -124,14 +115,11 @@ func (s *Store) Rescan() error {
 		return err
 	}
 	for ok := it.First(); ok; ok = it.Next() {
-		s.mu.Lock()
-		before := s.state.Objects
-		err = errors.Join(err, ignore(s.replayPack(binary.BigEndian.Uint64(it.Key()[1:])), os.ErrNotExist))
-		if s.state.Objects > before { // so that the stores count their copies afresh
+		added, failure := s.replayPack(binary.BigEndian.Uint64(it.Key()[1:]))
+		if err = errors.Join(err, ignore(failure, os.ErrNotExist)); added > 0 { // so that the stores count their copies afresh
 			s.rebuilds.Add(1)
 			s.losses.Add(1)
 		}
-		s.mu.Unlock()
 	}
 	return errors.Join(err, it.Close())
 }
