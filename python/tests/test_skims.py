@@ -41,11 +41,11 @@ def load(path):
     )
 
 
-def written(folder, name, *answers):
+def written(folder, name, *answers, counters=dict):
     parts = [folder / f"part{i}" for i in range(len(answers))]
     for part, answer in zip(parts, answers, strict=True):
         with part.open("wb") as file:
-            skims.spool(file, skims.split(answer, 1, name)[0])
+            skims.spool(file, counters, skims.split(answer, 1, name)[0])
     skims.write(folder / name, parts, "Events")
     return load(folder / name)
 
@@ -127,7 +127,7 @@ def test_root_has_the_branches_of_nanoaod(tmp_path):
     ]
     flat = {"Jet_pt": some.Jet.pt, "Jet_tag": some.Jet.tag, "Jet_hard": some.Jet.pt[some.Jet.pt > 2]}
     got = written(tmp_path, "skim.root", flat)
-    assert sorted(got.fields) == ["Jet_hard", "Jet_pt", "Jet_tag", "nJet", "nJet_hard"]
+    assert sorted(got.fields) == ["Jet_hard", "Jet_pt", "Jet_tag", "nJet_hard", "nJet_pt", "nJet_tag"]
     assert got[list(flat)].tolist() == ak.Array(flat).tolist()
     odd = {"good_jets": some.Jet, "_x": some.Jet.pt, "a_b": some.Jet.pt, "na": some.cov}
     want = ["_x", "a_b", "good_jets_pt", "good_jets_tag", "n_x", "na", "na_b", "ngood_jets"]
@@ -173,6 +173,9 @@ def grid(tmp_path_factory, archive):
     pq.write_table(
         ak.to_arrow_table(NESTED[45_000:], extensionarray=False), own / "table/c.parquet", row_group_size=999
     )
+    (own / "gaps").mkdir()
+    jets = [None if i % 5 == 0 else [{"pt": 1.0}] * (i % 3) for i in range(3000)]
+    pq.write_table(pytest.importorskip("pyarrow").table({"Jet": jets}), own / "gaps/a.parquet", row_group_size=701)
     with running(tmp_path_factory.mktemp("grid"), own) as folder:
         yield folder
 
@@ -267,6 +270,26 @@ def test_reuse_sample_delivery_and_pools(grid, tmp_path):
 def test_a_sample_that_picks_no_entry_says_so(grid):
     with pytest.raises(tess.Error, match="no entries, in its files or its sample"):
         tess.map(thirds, "tree", write="s.parquet", sample="0.0001%").result()
+
+
+def test_a_skim_keeps_its_inputs_counters(grid, tmp_path):
+    def nested(events):
+        return {"Jet": ak.zip({"pt": events.Jet.pt, "tag": events.Jet.tag})}
+
+    def harder(events):
+        return ak.with_field(events, events.Jet_pt[events.Jet_pt > 9], "Jet_hard_pt")
+
+    again = tess.map(harder, input_task=tess.map(nested, "table", write="s.root"), write="s.root")
+    again.result()
+    assert files(again, tmp_path, "s.root")[0].fields == ["nJet", "Jet_pt", "Jet_tag", "nJet_hard_pt", "Jet_hard_pt"]
+
+
+def test_a_pool_reads_missing_lists_of_records(grid):
+    def total(events):
+        return tess.Sum(float(ak.sum(events.Jet.pt)))
+
+    with tess.Pool(slots=1) as pool:
+        assert [pool.map(total, "gaps", chunk_size=size).result() for size in (900, 400)] == [2400, 2400]
 
 
 def test_usage():

@@ -13,6 +13,7 @@ from typing import Any
 import awkward as ak
 import numpy as np
 
+from tess.skims import ZONE
 from tess.source import StreamSource
 
 MAGIC = b"PAR1"
@@ -79,7 +80,7 @@ def _layout(array: Any, is_nullable: bool) -> Any:
         is_optional = not pa.types.is_map(kind) and kind.value_field.nullable
         layout = contents.ListOffsetArray(ak.index.Index64(offsets - offsets[0]), _layout(items, is_optional))
     elif (values := array.to_numpy(zero_copy_only=False, writable=True)).dtype.kind != "O":
-        layout = contents.NumpyArray(values)
+        layout = contents.NumpyArray(values, parameters={ZONE: kind.tz} if getattr(kind, "tz", None) else None)
     elif "string" in str(kind) or "binary" in str(kind):
         layout = ak.from_iter([*values, "" if "string" in str(kind) else b""], highlevel=False)[:-1]
     else:

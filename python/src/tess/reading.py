@@ -5,12 +5,14 @@ import functools
 import glob
 import itertools
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from tess import parcel
 from tess.shelf import Shelf
 
 _FIRST_CHUNK = "1 MB"
+_CANNOT_PACK = TypeError  # from awkward 2.6, at some missing values. Such events are read from their file each time.
 _BY_FIELD = "ROOT::RNTuple", "Parquet"  # as opposed to a TTree, which has branches
 
 
@@ -25,6 +27,11 @@ def _is_flat(branch: Any) -> bool:
     """Return whether a branch has one number for each event."""
     kind = branch.interpretation
     return type(kind).__name__ == "AsDtype" and kind.to_dtype.kind in "biuf" and not branch.branches
+
+
+def _counters(tree: Any) -> dict[str, str]:
+    leaves = ((branch.name, branch.count_leaf) for branch in (() if tree.classname in _BY_FIELD else tree.branches))
+    return {name: counter.member("fName") for name, counter in leaves if counter is not None}
 
 
 class Events:
@@ -63,6 +70,10 @@ class Events:
         kept, before = copy.copy(events), _sample(events)
         return functools.cache(lambda: kept if _sample(kept) == before else self.read(first, first + len(kept)))
 
+    def counters(self) -> dict[str, str]:
+        """Return the counter that the present file declares for each of its lists."""
+        return self._own.counters()
+
     def found(self) -> set[str]:
         """Return the optional columns that some file has had."""
         return self._own.found.union(*({f"{name}.{c}" for c in r.found} for name, r in self._friends.items()))
@@ -90,6 +101,7 @@ class _Facts(NamedTuple):
     present: list[str]  # of the optional ones
     chunk: int  # entries at once
     first_chunk: int
+    counters: dict[str, str]
 
 
 class Reader:
@@ -106,7 +118,7 @@ class Reader:
         self._url, self._key = "", ""  # the latter on the shelf
         self.found: set[str] = set()  # the optional columns that some file has had
         self._opened: Any = None
-        self._facts, self._starts_small = _Facts({}, [], 0, 0), reading.starts_small
+        self._facts, self._starts_small = _Facts({}, [], 0, 0, {}), reading.starts_small
 
     @property
     def _tree(self) -> Any:
@@ -136,6 +148,9 @@ class Reader:
         if given != last - first:
             raise ValueError(f"uproot read {given} entries of {self._reading.tree}, where the range has {last - first}")
 
+    def counters(self) -> dict[str, str]:
+        return self._facts.counters
+
     def read(self, first: int, last: int) -> Any:
         if self._facts.chosen.get("filter_name") == []:
             import awkward
@@ -160,7 +175,8 @@ class Reader:
 
     def _keep(self, first: int, events: Any) -> Any:
         if self._shelf and len(events) and not events.behavior:
-            self._shelf.put(self._key, first, first + len(events), events)
+            with suppress(_CANNOT_PACK):
+                self._shelf.put(self._key, first, first + len(events), events)
         return events
 
     def _kept(self, first: int, last: int) -> Any:
@@ -168,7 +184,10 @@ class Reader:
             return None
         import awkward
 
-        parts = [one if b - a == len(one) else awkward.to_packed(one[a:b]) for one, a, b in found]
+        try:
+            parts = [one if b - a == len(one) else awkward.to_packed(one[a:b]) for one, a, b in found]
+        except _CANNOT_PACK:
+            return None
         if len(parts) == 1:
             return parts[0]
         joined = awkward.concatenate(parts)
@@ -203,8 +222,8 @@ class Reader:
             measured = chosen if chosen.get("filter_name") else {}
             return size if isinstance(size, int) else max(int(tree.num_entries_for(size, **measured)), 1)
 
-        is_measured = self._starts_small or self._shelf
-        return _Facts(chosen, present, entries(reading.chunk_size), entries(_FIRST_CHUNK) if is_measured else 0)
+        first_chunk = entries(_FIRST_CHUNK) if self._starts_small or self._shelf else 0
+        return _Facts(chosen, present, entries(reading.chunk_size), first_chunk, _counters(tree))
 
     def _used(self, used: tuple[str, ...]) -> list[str] | None:
         """Return what selects the columns that the function's source names, or None if it must have them all."""

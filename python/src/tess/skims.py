@@ -4,7 +4,8 @@ A step appends each range's events to a spool, which is its output under the ski
 each step's output once and in order, whatever was reclaimed, cut or raced, and the merge writes the real file. So only
 one place sees all of a job's types, and row groups and baskets have a good size however small the ranges were.
 
-Invariant: the file has the events of the spools, in order and with the same values, or the job fails.
+Invariant: the file has the events of the spools, in order and with the same values, or the job fails. The merge reads
+the file back to make sure.
 """
 
 import importlib.util
@@ -12,7 +13,6 @@ import itertools
 import pickle
 import re
 import sys
-from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any, NamedTuple
@@ -23,6 +23,7 @@ from tess.command import Refusal, UsageError
 RECORD = "tess-record.pickle"  # in place of a map's result. The leader offers it to no later task: see api.RecordName.
 MEMBER = "tree"  # of the application: the name of the tree to write
 COUNTS, SUMS = ("read", "written"), "the sums of its columns"
+ZONE = "timezone"  # the parameter of an array of times, which are in UTC, that has their zone
 _GROUP_BYTES = 32 << 20  # of a row group or a cluster, in memory
 _NAME = re.compile(r"\w[\w.+-]*\.(parquet|root)")
 
@@ -69,11 +70,7 @@ def _table(answer: Any) -> Any:
         if not answer.columns.is_unique:
             raise Refusal("the table has two columns of one name")
         answer = answer.reset_index() if any(answer.index.names) else answer
-        plain = (column.dtype.kind != "O" and _package(column.dtype) == "numpy" for _, column in answer.items())
-        answer = {
-            name: column.to_numpy() if is_plain else column.astype(object).where(column.notna(), None).tolist()
-            for (name, column), is_plain in zip(answer.items(), plain, strict=True)
-        }
+        answer = {name: _series(column) for name, column in answer.items()}
     try:
         if _package(answer) == "pyarrow":
             from tess.parquet import from_arrow
@@ -97,6 +94,19 @@ def _table(answer: Any) -> Any:
     if answer.layout.is_option and ak.any(ak.is_none(answer)):
         raise Refusal("some of the events that the function returns are None: select with events[cut], and no mask")
     return ak.drop_none(answer, axis=0) if answer.layout.is_option else answer
+
+
+def _series(column: Any) -> Any:
+    """Return the values of a column of pandas."""
+    import awkward as ak
+
+    if zone := getattr(column.dtype, "tz", None):
+        import pyarrow as pa
+
+        times = column.dt.tz_convert(None).to_numpy()
+        return ak.Array(ak.contents.NumpyArray(times, parameters={ZONE: pa.timestamp("s", zone).tz}))
+    is_plain = column.dtype.kind != "O" and _package(column.dtype) == "numpy"
+    return column.to_numpy() if is_plain else column.astype(object).where(column.notna(), None).tolist()
 
 
 def _column(name: object, values: Any) -> Any:
@@ -133,6 +143,8 @@ def _packed(layout: Any, is_root: bool) -> Any:
         items = _packed(lists.content[: lists.offsets[-1]], is_root)
         return contents.ListOffsetArray(lists.offsets, items, parameters=kept)
     if layout.is_numpy:
+        if layout.dtype.kind == "M" and (zone := layout.parameter(ZONE)):
+            kept = {ZONE: zone}
         return contents.NumpyArray(np.ascontiguousarray(layout.data), parameters=kept).to_RegularArray()
     return layout
 
@@ -193,16 +205,17 @@ class _Head(NamedTuple):
     form: str
     entries: int
     sizes: dict[str, int]
+    counters: Mapping[str, str]  # of the input's lists
 
 
-def spool(file: IO[bytes], events: Any) -> None:
+def spool(file: IO[bytes], counters: Callable[[], Mapping[str, str]], events: Any) -> None:
     import awkward as ak
     import cramjam  # which uproot needs too
 
     if events is not None and events.fields:
         form, entries, buffers = ak.to_buffers(events)
         packed = {key: cramjam.lz4.compress_block(one.tobytes()) for key, one in buffers.items()}
-        pickle.dump((form.to_json(), entries, {key: len(one) for key, one in packed.items()}), file)
+        pickle.dump((form.to_json(), entries, {key: len(one) for key, one in packed.items()}, counters()), file)
         file.writelines(memoryview(one) for one in packed.values())
 
 
@@ -216,6 +229,12 @@ def _heads(parts: Sequence[Path]) -> Iterator[tuple[_Head, IO[bytes]]]:
                 file.seek(end)
 
 
+def _is_vague(kind: Any) -> bool:
+    """Tell a type with a part that is unknown, as that of an empty Python list is."""
+    inner = kind.contents if hasattr(kind, "contents") else [kind.content] if hasattr(kind, "content") else None
+    return type(kind).__name__ == "UnknownType" if inner is None else any(map(_is_vague, inner))
+
+
 def _common(parts: Sequence[Path]) -> Any:
     """Return no events, of a type that holds those of all ranges. An empty range's counts only if all are empty."""
     import awkward as ak
@@ -223,6 +242,9 @@ def _common(parts: Sequence[Path]) -> Any:
     heads = dict.fromkeys((head.form, head.entries > 0) for head, _ in _heads(parts))
     forms = [form for form, has_any in heads if has_any] or [form for form, _ in heads][:1]
     kinds = [ak.Array(ak.forms.from_json(form).length_zero_array()) for form in forms]
+    is_guess = not any(has_any for _, has_any in heads) and any(_is_vague(kind.type.content) for kind in kinds)
+    if is_guess:  # which hadd would take for the other files' type too
+        return None
     common = {field: kinds[0][field] for field in kinds[0].fields} if kinds else {}
     for kind in kinds[1:]:
         if odd := ", ".join(sorted(common.keys() ^ kind.fields)):
@@ -297,90 +319,18 @@ def _groups(ranges: Iterator[Any], size_of: Callable[[Any], int] = lambda events
 
 def write(output: Path, parts: Sequence[Path], tree: str) -> None:
     """Turn the spools of all of a job's steps into its file."""
+    import awkward as ak
+
+    def groups() -> Iterator[Any]:
+        return (ak.concatenate(group) if len(group) > 1 else group[0] for group in _groups(_ranges(parts, common)))
+
     common = _common(parts)
     if output.suffix == ".root":
-        _write_root(output, common, lambda: _ranges(parts, common), tree)
+        from tess import rootwriter
+
+        declared = [set(head.counters.items()) for head, _ in _heads(parts)] or [set()]
+        rootwriter.write(output, tree, common, dict(set.intersection(*declared)), groups)
     else:
-        _write_parquet(output, common, _groups(_ranges(parts, common)))
+        from tess import parquetwriter
 
-
-def _write_parquet(output: Path, common: Any, groups: Iterator[list[Any]]) -> None:
-    import awkward as ak
-    import pyarrow as pa
-    import pyarrow.parquet as pq
-
-    schema = pa.schema([]) if common is None else ak.to_arrow_table(common, extensionarray=False).schema
-    # A dictionary costs most of the time, and seldom pays for measured numbers.
-    with pq.ParquetWriter(output, schema, compression="zstd", use_dictionary=False) as writer:
-        for group in groups:
-            table = pa.concat_tables(ak.to_arrow_table(events, extensionarray=False) for events in group)
-            writer.write_table(table, row_group_size=len(table))
-
-
-def _branches(events: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
-    """As in NanoAOD, the records Jet become the branches Jet_pt and so on."""
-    import awkward as ak
-
-    for field in events.fields:
-        if (column := events[field]).fields:
-            yield from _branches(column, f"{prefix}{field}_")
-        elif str(column.type).endswith("unknown"):
-            yield prefix + field, ak.values_astype(column, float, including_unknown=True)
-        else:
-            yield prefix + field, column
-
-
-def _counted(columns: dict[str, Any], records: list[str], ranges: Iterator[Any]) -> dict[str, list[str]]:
-    """Return the lists that each counter is for. Jet_pt and Jet_eta share nJet if all events allow."""
-    import numpy as np
-
-    lists = [name for name, column in columns.items() if column.layout.is_list and not column.layout.is_regular]
-    lists = [name for name in lists if columns[name].ndim > 1]  # which a text has not
-    begins = re.compile("(" + "|".join([*map(re.escape, records), "_*[^_]+"]) + ")_.")
-    stems = {name: found[1] for name in lists if (found := begins.match(name)) and found[1] not in columns}
-    stems = {
-        name: stem
-        for name, stem in stems.items()
-        if columns.get(f"n{stem}") is None or columns[f"n{stem}"].layout.is_numpy
-    }
-    misfits = set[str]()
-    for events in ranges if lists else ():
-        values = {name: column.layout for name, column in _branches(events)}
-        lengths = {name[1:]: one.data for name, one in values.items() if name[:1] == "n" and one.is_numpy}
-        for name in lists:
-            own = np.diff(values[name].to_ListOffsetArray64().offsets.data)
-            if name in stems and not np.array_equal(own, lengths.setdefault(stems[name], own)):
-                del stems[name]
-            if f"n{name}" in values and not np.array_equal(own, lengths.get(name, ())):
-                misfits.add(name)
-    for name in sorted(misfits - stems.keys()):
-        raise Refusal(f"n{name} is not the length of {name}, as ROOT needs: set it to ak.num of that, or leave it out")
-    counted: dict[str, list[str]] = {}
-    for name in lists:
-        counted.setdefault(stems.get(name, name), []).append(name)
-    return counted
-
-
-def _write_root(output: Path, common: Any, ranges: Callable[[], Iterator[Any]], name: str) -> None:
-    import awkward as ak
-    import uproot
-
-    def for_uproot(events: Any) -> dict[str, Any]:
-        """It shares a counter only among the fields of a record."""
-        columns = dict(_branches(events))
-        for stem, names in counted.items():
-            columns.pop(f"n{stem}", None)
-            if names != [stem]:
-                columns[stem] = ak.zip({one[len(stem) + 1 :]: columns.pop(one) for one in names}, depth_limit=2)
-        return columns
-
-    branches = [] if common is None else list(_branches(common))
-    for twice, count in Counter(branch for branch, _ in branches).most_common(1):
-        if count > 1:
-            raise Refusal(f"two columns would both be the branch {twice}: leave one out")
-    counted = _counted(dict(branches), [f for f in common.fields if common[f].fields] if branches else [], ranges())
-    types = {key: column.type.content for key, column in for_uproot(common).items()} if branches else {"none": {}}
-    with uproot.recreate(output, compression=uproot.ZSTD(1)) as file:
-        tree = file.mktree(name, types)  # an empty record is the one way to a tree with no branch
-        for group in _groups(ranges()):
-            tree.extend(for_uproot(ak.concatenate(group) if len(group) > 1 else group[0]))
+        parquetwriter.write(output, common, groups)

@@ -179,7 +179,7 @@ class _Mapper:
             self._got.ledger.brought[:] = [str(self._folder / one) for one in (output, self._work.writes) if one]
             try:
                 with (self._folder / self._work.writes).open("wb") if self._work.writes else nullcontext() as spool:
-                    self._keep = functools.partial(skims.spool, spool) if spool else id
+                    self._keep = functools.partial(skims.spool, spool, self._reader.counters) if spool else id
                     answers = self._answers(url, int(first), int(last), evidence)
                     _write(self._folder / output, self._got, answers, evidence)
             except Exception:
