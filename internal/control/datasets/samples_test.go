@@ -151,3 +151,26 @@ func TestAProductionSeesPastRemovedTasks(t *testing.T) {
 	g.refuses(`have both read "late"`, join(late, merged)...)
 	g.Run(join(early, merged)...)
 }
+
+// Bugs 6702 and 7105.
+func TestOutputsOfOneNameAreOneSampleOnlyIfTheirMetadataAgrees(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.eras("early", "late", "last", "more")
+	skim := func(era string, meta ...string) string {
+		g.Run(append([]string{"dataset", "add", "ttbar", era}, meta...)...)
+		return g.skim("ttbar")
+	}
+	early, late, last, more := skim("early", "--meta=xsec=800"), skim("late", "--meta=xsec=830"), skim("last"), skim("more", "--meta=xsec=800")
+	g.refuses("have xsec=800, and others xsec=830", "dataset", "add", "skims", "--from-task", early, "--from-task", late)
+	g.refuses("--meta xsec=VALUE", "dataset", "add", "skims", "--from-task", last, "--from-task", early)
+	g.Run("dataset", "add", "given", "--from-task", early, "--from-task", late, "--glob=skim.txt", "--meta=xsec=815")
+	g.merges(map[string]string{"given": "early late"}, "--dataset", "given")
+
+	g.Run("dataset", "add", "skims", "--from-task", early, "--glob=skim.txt")
+	g.refuses("and others xsec=830", "dataset", "add", "skims", "--extend", "--from-task", late)
+	g.refuses("would give them xsec=830", "dataset", "add", "skims", "--extend", "--from-task", late, "--meta=xsec=830")
+	g.Run("dataset", "add", "skims", "--extend", "--from-task", more)
+	g.Run("dataset", "add", "skims", "--extend", "--from-task", late, "--meta=xsec=830", "--replace-meta")
+	g.merges(map[string]string{"skims": "early late more"}, "--dataset", "skims")
+}

@@ -72,10 +72,13 @@ func (svc *Service) holdOutputs(ctx context.Context, req *api.AddDatasetRequest,
 	if err != nil {
 		return nil, err
 	}
-	if err := p.checkMeta(added); err != nil {
+	if err := p.checkMeta(); err != nil {
 		return nil, err
 	}
 	p.joinSample(added)
+	if err := p.checkNamesakes(added); err != nil {
+		return nil, err
+	}
 	for _, all := range added {
 		if err := svc.fetchMatches(ctx, all, cmp.Or(req.GetGlob(), p.base.GetSeal().GetGlob())); err != nil {
 			return nil, err
@@ -174,21 +177,42 @@ func (p *production) inherit(r pebble.Reader) error {
 }
 
 // checkMeta refuses an extension whose metadata may describe only its new files, since it would replace that of the old ones too.
-func (p *production) checkMeta(added []*results) error {
-	base := p.base.GetSeal().GetVariants()
-	known := catalog.Samples(base)
-	mayBeOther := slices.ContainsFunc(added, func(all *results) bool {
-		return slices.ContainsFunc(catalog.Samples(all.variants.List), func(name string) bool { return name == "" || !slices.Contains(known, name) })
-	})
-	if !mayBeOther || p.req.GetReplaceMeta() {
+func (p *production) checkMeta() error {
+	if p.req.GetReplaceMeta() {
 		return nil
 	}
-	for _, v := range base {
+	for _, v := range p.base.GetSeal().GetVariants() {
 		meta := split.Overlaid(v.GetMeta(), p.base.GetDataset().GetMeta())
 		for _, key := range slices.Sorted(maps.Keys(meta)) {
 			if now, given := p.req.GetMeta()[key]; given && now != meta[key] {
 				return invalid("files of %s have %s=%s, and --meta would give them %[2]s=%[4]s too. If the new files are another sample, "+
 					"add them under a name of their own, and give a task both with --dataset. If the new value is for all, add --replace-meta", p.base.Ref(), key, meta[key], now)
+			}
+		}
+	}
+	return nil
+}
+
+// checkNamesakes refuses outputs that would be one sample by their dataset's name and their labels, if their metadata differs.
+// The sample could keep only what they agree on.
+func (p *production) checkNamesakes(added []*results) error {
+	variants := slices.Clone(p.base.GetSeal().GetVariants())
+	for _, all := range added {
+		variants = append(variants, all.variants.List...)
+	}
+	var samples split.Variants
+	var metas []map[string]string // the first of each
+	for _, v := range variants {
+		meta := split.Overlaid(v.GetMeta(), p.req.GetMeta())
+		i := samples.Of(&queue.Plan{Dataset: v.GetDataset(), Labels: v.GetLabels()})
+		if i == len(metas) {
+			metas = append(metas, meta)
+		}
+		for _, key := range slices.Sorted(maps.Keys(split.Overlaid(metas[i], meta))) {
+			one, hasOne := metas[i][key]
+			if other, hasOther := meta[key]; one != other || hasOne != hasOther {
+				return invalid("some outputs of the sample %q have %s=%s, and others %[2]s=%[4]s. If they are different samples, add them under names of their own, "+
+					"and give a task both with --dataset. If they are one, give its value with --meta %[2]s=VALUE", v.GetDataset(), key, one, other)
 			}
 		}
 	}
