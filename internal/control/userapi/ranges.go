@@ -15,6 +15,7 @@ func (t *draft) planRanges() {
 	}
 	fixed := program.GetEntriesPerStep() > 0
 	t.info.CountsRanges = fixed && (spec.GetSkipFailed() > 0 || spec.GetSkipFailedPercent() > 0)
-	t.info.TakesRangeSeeds = t.seedsKey == 0 && cmdline.Uses(program.GetCommand(), "{"+api.SeedName+"}")
-	program.CutsStretches = fixed && program.GetSample() > 0
+	seeded := cmdline.Uses(program.GetCommand(), "{"+api.SeedName+"}")
+	t.info.TakesRangeSeeds = t.seedsKey == 0 && seeded
+	program.CutsStretches = (fixed || seeded) && program.GetSample() > 0
 }

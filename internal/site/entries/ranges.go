@@ -17,8 +17,9 @@ type Division struct {
 	Most int64
 	// LeftOut is how many more entries the file has, if these are a sample. First then counts only those of the sample.
 	LeftOut int64
-	// ByStretch has PerRun cut each stretch of a sample by itself, so that it is the same sample as without.
+	// ByStretch has PerRun or Most cut each stretch of a sample by itself, so that it is the same sample as without.
 	ByStretch bool
+	partial   bool    // it is a sample of less than all, even if the file has no entries to leave out
 	windows   int     // the sample's stretches
 	phase     float64 // from 0 up to 1: where they lie
 }
@@ -53,9 +54,9 @@ func (d Division) First(step int) int64 {
 
 // Runs reports whether the program must run for the steps from first up to end: if they have entries, or
 // start a file that has none, so that there are outputs even then. A sample of none of a file's entries
-// is not run, since ROOT's TTreeReader takes an empty range for the rest of the file.
+// is not run: ROOT's TTreeReader takes an empty range for the rest of the file, and programs copy a file's sums of weights at entry 0.
 func (d Division) Runs(first, end int) bool {
-	return d.First(first) < d.First(end) || first == 0 && d.Entries+d.LeftOut == 0
+	return d.First(first) < d.First(end) || first == 0 && d.Entries == 0 && !d.partial
 }
 
 // Reach returns where a run that starts at a step should end, at most at limit, to cover about want entries.

@@ -11,6 +11,9 @@ func (d Division) Sample(share float64, windows int, name string) Division {
 	sum := sha256.Sum256([]byte(name))
 	d.phase = float64(binary.BigEndian.Uint32(sum[:])) / (1 << 32)
 	taken := min(int64(float64(float64(d.Entries)*share)+d.phase), d.Entries) // the conversion keeps processors from fusing the two operations
+	if d.partial = share < 1; d.partial { // entry 0 is left out: see Range
+		taken = min(taken, max(d.Entries-1, 0))
+	}
 	d.Entries, d.LeftOut, d.windows = taken, d.Entries-taken, min(max(windows, 1), d.Steps)
 	return d
 }
@@ -40,5 +43,8 @@ func (d Division) windowStart(window int) int {
 func (d Division) firstInStretch(step int) int64 {
 	start, end, plain := d.windowStart(step*d.windows/d.Steps), d.windowEnd(step), Division{Entries: d.Entries, Steps: d.Steps}
 	stretch := Division{Entries: plain.First(end) - plain.First(start), Steps: end - start, PerRun: d.PerRun}
+	if d.Most > 0 && d.Most < min(d.Entries, int64(d.Steps)) {
+		stretch.Most = max(d.Most/int64(d.windows), 1)
+	}
 	return plain.First(start) + stretch.First(step-start)
 }

@@ -84,8 +84,10 @@ func TestASampleOfNoEntryGivesNoEmptyRange(t *testing.T) {
 	if d.Runs(0, d.Steps) {
 		t.Error("it is run, and TTreeReader would read to the file's end")
 	}
-	if empty := (Division{Steps: 100}).Sample(0.5, 8, "a"); !empty.Runs(0, empty.Steps) {
-		t.Error("a file with no entries is not run")
+	for share, runs := range map[float64]bool{0.5: false, 1: true} { // bug 7113
+		if empty := (Division{Steps: 100}).Sample(share, 8, "a"); empty.Runs(0, empty.Steps) != runs {
+			t.Errorf("with a share of %v, a file with no entries is run: %v", share, !runs)
+		}
 	}
 }
 
@@ -118,4 +120,35 @@ func TestASampleIsTheSameWithFixedRanges(t *testing.T) {
 			t.Fatalf("its ranges start at %v, or if it is cut at %v", ranges, cutRanges)
 		}
 	})
+}
+
+// Bug 7112.
+func TestASampleIsTheSameWithSeeds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		plain := Division{Entries: rapid.Int64Range(0, 20_000).Draw(t, "entries"), Steps: 400}.
+			Sample(rapid.Float64Range(0.001, 1).Draw(t, "share"), 8, rapid.String().Draw(t, "name"))
+		seeded := plain
+		seeded.Most, seeded.ByStretch = rapid.Int64Range(8, 400).Draw(t, "seeds"), true
+		take := func(d Division, want int64) (taken []int64) {
+			for step, end := 0, 0; step < d.Steps; step = end {
+				end = d.Reach(step, d.Steps, want)
+				for first, last := d.Range(step, end); first < last; first++ {
+					taken = append(taken, first)
+				}
+			}
+			return taken
+		}
+		if ranges := seeded.Place(seeded.Steps); int64(ranges) > seeded.Most || !slices.Equal(take(seeded, rapid.Int64Range(1, 5000).Draw(t, "want")), take(plain, plain.Entries)) {
+			t.Fatalf("it has other entries, or too many ranges: %d", ranges)
+		}
+	})
+}
+
+func TestASampleOfATinyFileLeavesOutEntry0(t *testing.T) {
+	for entries := range int64(20) {
+		d := Division{Entries: entries, Steps: 100}.Sample(0.999, 1, "a")
+		if first, _ := d.Range(0, d.Steps); first == 0 && d.Runs(0, d.Steps) {
+			t.Errorf("a file of %d entries is run from 0", entries)
+		}
+	}
 }
