@@ -29,4 +29,4 @@ The first version took four CRC-64 sums over buffers that it grew, and one file'
 
 ## What it misses
 
-A friend with no event numbers passes by its provenance if the program itself changed the order. ROOT's threads are seen, [in an RNTuple too](bugs/5001-threaded-rntuple-friend.md). Two samples with equal names, counts and event numbers pass if the archive shows no nearer path.
+Release 0.9 let a friend with no event numbers pass by its provenance, and compared no Parquet. [Both are ended](bugs/2530-7103-7104-7108-friends-not-compared.md). Two samples with equal names, counts and event numbers pass if the archive shows no nearer path.

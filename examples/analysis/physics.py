@@ -53,9 +53,9 @@ def train(output: str, skims: Sequence[str], kinds: Sequence[str]) -> None:
 
 
 def score(model: str, source: str, output: str) -> None:
-    """Write a friend of a skim: one score for each of its events."""
-    fit = json.loads(Path(model).read_text())
-    write(output, {"Scores": {"score": features(source) @ fit["slopes"] + fit["offset"]}})
+    """Write a friend of a skim: one score for each of its events, and a copy of pt to show their order."""
+    fit, values = json.loads(Path(model).read_text()), features(source)
+    write(output, {"Scores": {"score": values @ fit["slopes"] + fit["offset"], "pt": values[:, FEATURES.index("pt")]}})
 
 
 def fill(events: Any, chunk: Any) -> dict[str, Any]:

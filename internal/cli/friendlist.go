@@ -13,21 +13,25 @@ import (
 // applyFriendLists gives each friend its pairs. A list that a task file names lies beside that.
 func (o *taskOptions) applyFriendLists(spec *api.TaskSpec) error {
 	for k, lists := range []settings{o.fileLists, o.FriendList} {
-		paths, err := lists.byName("friend-list")
-		if err != nil {
-			return err
-		}
-		for name, path := range paths {
+		given := map[string]bool{} // by these, which take the place of a task file's
+		for _, list := range lists {
+			name, path, _ := strings.Cut(list, "=")
 			i := slices.IndexFunc(spec.GetFriends(), func(s *api.SecondInput) bool { return s.GetName() == name })
-			if i < 0 {
+			switch {
+			case name == "" || path == "":
+				return fmt.Errorf("friend-list %q: write it like NAME=FILE", list)
+			case i < 0:
 				return fmt.Errorf("--friend-list %s=%s needs --friend %[1]s=SOURCE", name, path)
-			}
-			if k == 0 {
+			case given[name]:
+				return fmt.Errorf("--friend-list is given twice for %s: put all of its pairs in one file", name)
+			case k == 0:
 				path = o.beside(path)
 			}
-			if spec.Friends[i].Pairs, err = readPairs(path); err != nil {
+			pairs, err := readPairs(path)
+			if err != nil {
 				return fmt.Errorf("--friend-list: %w", err)
 			}
+			spec.Friends[i].Pairs, given[name] = pairs, true
 		}
 	}
 	return nil

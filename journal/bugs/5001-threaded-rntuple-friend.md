@@ -19,4 +19,6 @@ Any other RNTuple needs event numbers or `--friend-list`.
 
 **What no rule can see.** A program that reorders entries itself, as a threaded `AsNumpy` does, and writes them in one piece. Only event numbers show that, as the manual says.
 
-**Test.** `rootfile.TestAnRNTupleThatThreadsMayHaveWrittenNeedsMoreThanItsOrigin`.
+**Replaced** by [a rule for every friend](2530-7103-7104-7108-friends-not-compared.md), which needs no guess at its writer.
+
+**Test.** `rootfile.TestAFriendWithNoColumnOfItsInputsNeedsMoreThanItsOrigin`.

@@ -6,6 +6,8 @@ import subprocess
 import sys
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import uproot
 from conftest import count
@@ -17,9 +19,9 @@ SCORE = """
 import sys, uproot
 x = uproot.open(sys.argv[1])["Events"]["x"].array(library="np")
 with uproot.recreate("scores.root") as file:
-    tree = file.mktree("Friends", {"x": "int64", "y": "int64"})
+    tree = file.mktree("Friends", {"x": "int64", "y": "int64", "event": "int64"})
     if len(x):
-        tree.extend({"x": -x[int(sys.argv[2]):], "y": x[int(sys.argv[2]):]})
+        tree.extend({"x": -x[int(sys.argv[2]):], "y": x[int(sys.argv[2]):], "event": x[int(sys.argv[2]):]})
 """
 
 
@@ -29,7 +31,7 @@ def samples(grid, archive):
         (archive / name).mkdir()
         for i, entries in enumerate([300, 0, 200]):
             with uproot.recreate(archive / name / f"{i}.root") as file:
-                columns = {column: np.arange(entries) + 1000 * i for column in ["x", *extra]}
+                columns = {column: np.arange(entries) + 1000 * i for column in ["x", "event", *extra]}
                 tree = file.mktree("Events", dict.fromkeys(columns, "int64"))
                 if entries:
                     tree.extend(columns)
@@ -108,6 +110,45 @@ def test_a_model_and_friends_from_tasks():
 def test_a_friend_with_other_entries_fails_by_name():
     with pytest.raises(tess.TaskFailed, match=r"scores.root cannot be the friend of real/0.root .* 299 entries"):
         tess.map(count, "real", friend={"nn": scores(lost=1)}, files_per_job=1, max_jobs=1).result()
+
+
+def test_a_skim_is_a_friend_only_if_it_shows_its_order():
+    def use(score, name):
+        friend = {"nn": tess.map(score, "real", write=name, files_per_job=1)}
+        return tess.map(lambda events: tess.Sum(int(np.sum(events.nn.y != 2 * events.x))), "real", friend=friend)
+
+    def in_folds(events):
+        return {"y": 2 * np.concatenate([events.x[::2], events.x[1::2]])}
+
+    for name in ("scores.root", "scores.parquet"):
+        assert use(lambda events: {"y": 2 * events.x, "x": events.x}, name).result() == 0
+        with pytest.raises(tess.TaskFailed, match="nothing shows that it has kept the input's order"):
+            use(in_folds, name).result()
+
+
+def test_samples_of_one_name_keep_their_own_metadata():
+    skims = []
+    for name, xsec in (("real", 800), ("simulated", 830)):
+        subprocess.run(["tess", "dataset", "add", "yearly", name, f"--meta=xsec={xsec}"], check=True)
+        skims.append(tess.map(lambda events: {"x": events.x}, "yearly", write="skim.root"))
+    task = tess.map(count, input_task=skims)
+    assert [task.meta()[name]["xsec"] for name in task.results()] == ["800", "830"]
+
+
+@pytest.mark.usefixtures("grid")
+def test_only_a_function_that_could_read_a_parquet_files_total_must_name_it(archive):
+    (archive / "totals").mkdir()
+    table = pa.table({"x": np.arange(100)}).replace_schema_metadata({"sumw": "12.5"})
+    pq.write_table(table, archive / "totals/a.parquet")
+    subprocess.run(["tess", "dataset", "add", "totals", "totals"], check=True)
+
+    def located(events, chunk):
+        return tess.Sum(len(events) * bool(chunk.url))
+
+    assert tess.map(count, "totals", entries_per_step=30).result() == 100
+    assert tess.map(located, "totals", entries_per_step=30, also_read="sumw").result() == 100
+    with pytest.raises(tess.TaskFailed, match="give --also-read sumw"):
+        tess.map(located, "totals", entries_per_step=30).result()
 
 
 def test_reuse_follows_the_model_and_the_metadata():

@@ -52,6 +52,9 @@ func (t tree) vouched(other tree) bool {
 func recipeOf(info *queue.Info, trees [3]tree) key {
 	// The text keeps out the tasks of release 0.8, whose jobs may hold steps that were told another job's number.
 	h := sameness.Of(sameness.Step).AddBytes(fmt.Append(nil, "numbered", info.ToldItsNumber())).Add(info.GetSpec())
+	if info.GetSpec().GetProgram().GetStrictInputs() { // release 0.9 let ranges copy a view, and left some friends unchecked
+		h.AddBytes([]byte("compared"))
+	}
 	for _, t := range trees {
 		h.AddBytes(t.content)
 	}

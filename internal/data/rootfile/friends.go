@@ -6,132 +6,228 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 )
 
-// ErrUnproven means that nothing in two files shows them to have the same events.
-const ErrUnproven = BadFileError("only their names pair them, since they do not both have a column event or eventNumber that tells their events apart")
+// A friend is read entry by entry beside its input. The invariant: two files with entries, be they ROOT's or Parquet, are friends only if
+// those are equally many, and something shows them to be in one order. That is a column which both have, or else the user's word.
+// A comparison that could not be made has not passed.
+
+const (
+	// ErrUnproven means that nothing in two files shows them to have the same events.
+	ErrUnproven = BadFileError("only their names pair them, since they do not both have a column event or eventNumber that tells their events apart")
+	// ErrUnordered means that a friend was made from its input, and nothing shows that it has kept the order.
+	ErrUnordered = BadFileError("nothing shows that it has kept the input's order, since they share no column that tells their events apart")
+)
 
 // A Ground is why two files are taken for friends.
 type Ground int
 
 // Each says more than the one before.
 const (
-	ByName   Ground = iota // only their names are alike
-	ByOrigin               // a job made one from the other, or both together
+	ByName   Ground = iota // only their names are alike, so their event numbers must agree
+	ByOrigin               // a job made one from the other, or both together, so any column may show the order
 	ByList                 // the user says so
 )
 
-// ErrUnordered means that a friend's origin does not show that it has its input's order.
-const ErrUnordered = BadFileError("it has no event numbers, and ROOT wrote it as an RNTuple of several clusters, which threads leave in any order")
+// A side is one of two files that are compared.
+type side struct {
+	File
+	rd      *Reader
+	isInput bool
+	trees   trees
+}
 
-// Befriend finds the tree of a friend that goes with one of a file. It fails with a BadFileError unless they have as many entries, and
-// agree in all the event numbers that both have. They must have some, unless there is a better ground than their names.
-// Without a name the file's tree is Events, or else the one that the friend's suggests.
-// It returns "" for a pair that has such a ground and no trees.
+func (s *side) ask(ctx context.Context, q question) (reply, error) {
+	q.Size = s.Size
+	r, err := s.rd.ask(ctx, q, s.Fetch)
+	if bad, ok := errors.AsType[BadFileError](err); ok && s.isInput {
+		err = "the input cannot be compared with it: " + bad
+	}
+	return r, err
+}
+
+// A pairing is an input and its friend.
+type pairing struct {
+	input, friend side
+	ground        Ground
+}
+
+// Befriend finds the tree of a friend that goes with the named one of a file, and fails with a BadFileError unless they are friends.
+// Without a name the file's tree is Events, or its only one, or else each that the friend may go with.
+// It returns "" for a pair that has a better ground than its names, if the input has no entries to count, or the friend is of another format.
 func (rd *Reader) Befriend(ctx context.Context, file, friend File, name string, ground Ground) (string, error) {
-	own, other, err := rd.pairedTrees(ctx, file, friend, cmp.Or(name, "Events"))
-	switch {
+	p := pairing{side{File: file, rd: rd, isInput: true}, side{File: friend, rd: rd}, ground}
+	known, err := p.list(ctx, cmp.Or(name, "Events"))
+	switch own := p.input.trees.main(cmp.Or(name, "Events"), nil); {
 	case err != nil:
 		return "", err
-	case own.Path == "" && ground == ByName:
+	case known && own.Path != "":
+		other := p.friend.trees.main(own.Path, p.input.trees)
+		return other.Path, p.compare(ctx, own, other)
+	case known && len(p.input.trees.filled()) > 0:
+		return p.compareEach(ctx)
+	case len(p.friend.trees.filled()) > 0 && len(p.input.trees) > 0:
+		return "", BadFileError("it has entries, and the input has none")
+	case ground == ByName:
 		return "", ErrUnproven
-	case other.Path == "" && own.Entries > 0:
-		return "", BadFileError(fmt.Sprintf("it has neither a tree %s nor just one other with entries", own.Path))
-	case other.Entries != own.Entries:
-		return "", BadFileError(fmt.Sprintf("its %s has %d entries, and the input's %s has %d", other.Path, other.Entries, own.Path, own.Entries))
-	case own.Entries == 0:
-		return other.Path, nil
 	}
-	return other.Path, rd.compareEvents(ctx, file, friend, own, other, ground)
+	return "", nil
 }
 
-// pairedTrees returns a tree with no path for a file that has none to compare.
-func (rd *Reader) pairedTrees(ctx context.Context, file, friend File, name string) (own, other tree, _ error) {
-	for _, f := range []File{friend, file} {
-		if isROOT, err := f.isROOT(); !isROOT {
-			return own, other, err
+// list finds both files' trees, if both are of a known format. A Parquet file has one, of the given name.
+func (p *pairing) list(ctx context.Context, name string) (known bool, _ error) {
+	for _, s := range []*side{&p.friend, &p.input} {
+		var start bytes.Buffer
+		if err := s.Fetch(&start, 0, min(s.Size, int64(len(magic)))); err != nil || start.String() != magic && start.String() != parquetMagic {
+			return false, err
 		}
 	}
-	ours, err := rd.ask(ctx, question{Size: file.Size, List: true}, file.Fetch)
-	if err != nil {
-		return own, other, ofInput(err)
+	for _, s := range []*side{&p.input, &p.friend} {
+		r, err := s.ask(ctx, question{List: true, Tree: plainPath(name)})
+		if err != nil {
+			return false, err
+		}
+		s.trees = r.Trees
 	}
-	theirs, err := rd.ask(ctx, question{Size: friend.Size, List: true}, friend.Fetch)
-	if err != nil {
-		return own, other, err
-	}
-	if own = ours.Trees.main(name); own.Path == "" {
-		own = ours.Trees.suggestedBy(theirs.Trees)
-	}
-	if own.Path == "" {
-		return own, other, nil
-	}
-	if own.Entries, err = rd.Count(ctx, file.Size, own.Path, file.Fetch); err != nil {
-		return own, other, ofInput(err)
-	}
-	if other = theirs.Trees.main(own.Path); other.Path != "" {
-		other.Entries, err = rd.Count(ctx, friend.Size, other.Path, friend.Fetch)
-	}
-	return own, other, err
+	return true, nil
 }
 
-// ofInput says which of the two files an error is about.
-func ofInput(err error) error {
-	if bad, ok := errors.AsType[BadFileError](err); ok {
-		return "the input cannot be compared with it: " + bad
+// compareEach is for an input of which any of several trees may be meant. Each of the friend's must go with one that has events,
+// unless it is named like one that has none, such as a sum of weights. It returns the longest of them.
+func (p *pairing) compareEach(ctx context.Context) (longest string, _ error) {
+	const unclear = ". The input has several trees: if the job reads another, name that with --entries"
+	ours := p.input.trees.longestFirst()
+	for _, other := range p.friend.trees.longestFirst() {
+		_, isNamesake := ours.named(other.Path)
+		var err error
+		if !isNamesake {
+			err = differInEntries(ours[0], other) + unclear
+		}
+		for _, own := range ours {
+			if isNamesake && own.Path != other.Path || !isNamesake && own.Entries != other.Entries {
+				continue
+			}
+			numbers, askErr := p.input.ask(ctx, question{Tree: own.Path, Number: true})
+			if askErr != nil {
+				return "", askErr
+			}
+			if hasEvents := own.Entries == ours[0].Entries || eventColumn(numbers.Numbering.Names) != ""; !hasEvents {
+				continue
+			}
+			if err = p.compare(ctx, own, other); err == nil {
+				longest = cmp.Or(longest, other.Path)
+				break
+			} else if _, bad := errors.AsType[BadFileError](err); !bad {
+				return "", err
+			}
+		}
+		if err != nil {
+			return "", err
+		}
 	}
-	return err
+	if longest == "" {
+		return "", BadFileError("it has no tree that goes with the input's "+ours[0].Path) + unclear
+	}
+	return longest, nil
 }
 
-func (rd *Reader) compareEvents(ctx context.Context, file, friend File, own, other tree, ground Ground) error {
-	theirs, err := rd.ask(ctx, question{Size: friend.Size, Tree: other.Path, Number: true}, friend.Fetch)
+func differInEntries(own, other tree) BadFileError {
+	return BadFileError(fmt.Sprintf("its %s has %d entries, and the input's %s has %d", other.Path, other.Entries, own.Path, own.Entries))
+}
+
+// compare fails unless two trees are friends. The friend's has no path if there is none.
+func (p *pairing) compare(ctx context.Context, own, other tree) error {
+	counted, err := p.input.ask(ctx, question{Tree: own.Path})
+	if own.Entries = counted.Entries; err == nil && other.Path != "" {
+		counted, err = p.friend.ask(ctx, question{Tree: other.Path})
+		other.Entries = counted.Entries
+	}
+	switch {
+	case err != nil:
+		return err
+	case other.Path == "" && own.Entries > 0:
+		return BadFileError(fmt.Sprintf("it has neither a tree %s nor just one other with entries", own.Path))
+	case other.Entries != own.Entries:
+		return differInEntries(own, other)
+	case own.Entries == 0:
+		return nil
+	}
+	return p.compareOrder(ctx, own, other)
+}
+
+func (p *pairing) compareOrder(ctx context.Context, own, other tree) error {
+	listed, err := p.friend.ask(ctx, question{Tree: other.Path, Number: true})
 	if err != nil {
 		return err
 	}
-	var ours reply
-	if len(theirs.Numbering.Columns) > 0 {
-		if ours, err = rd.ask(ctx, question{Size: file.Size, Tree: own.Path, Number: true}, file.Fetch); err != nil {
-			return ofInput(err)
+	theirs := listed.Numbering
+	var ours numbering
+	if p.ground == ByOrigin || slices.ContainsFunc(theirs.Names, func(name string) bool { return roleOf(name) != "" }) {
+		if listed, err = p.input.ask(ctx, question{Tree: own.Path, Number: true}); err != nil {
+			return err
 		}
+		ours = listed.Numbering
 	}
-	proven := false
-	for _, name := range slices.Sorted(maps.Keys(ours.Numbering.Columns)) {
-		a, b := ours.Numbering.Columns[name], theirs.Numbering.Columns[name]
-		if b == nil {
-			continue
+	digests := func(names [2]string) (a, b *digest, _ error) {
+		mine, err := p.input.ask(ctx, question{Tree: own.Path, Number: true, Column: names[0]})
+		if err != nil {
+			return nil, nil, err
 		}
-		if !a.agrees(b) {
-			return BadFileError(fmt.Sprintf("its column %s differs from the input's, so it has other events, or another order", b.Name))
+		its, err := p.friend.ask(ctx, question{Tree: other.Path, Number: true, Column: names[1]})
+		return mine.Numbering.Digest, its.Numbering.Digest, err
+	}
+	proven := p.ground == ByOrigin && own.Entries == 1
+	for _, names := range sharedNumbers(ours.Names, theirs.Names) {
+		a, b, err := digests(names)
+		if err != nil {
+			return err
+		} else if !a.agrees(b) {
+			return BadFileError(fmt.Sprintf("its column %s differs from the input's, so it has other events, or another order", names[1]))
 		}
-		proven = proven || numbersEvents(name) && (a.Varies && b.Varies || own.Entries == 1)
+		proven = proven || numbersEvents(roleOf(names[0])) && (a.Changes > 0 && b.Changes > 0 || own.Entries == 1)
+	}
+	// Any other column of the input's may have been corrected, so one that differs says nothing.
+	for _, name := range theirs.Names {
+		if !proven && p.ground == ByOrigin && slices.Contains(ours.Names, name) {
+			a, b, err := digests([2]string{name, name})
+			if err != nil {
+				return err
+			}
+			proven = a.agrees(b) && a.showsOrder(own.Entries) && b.showsOrder(own.Entries)
+		}
 	}
 	switch {
 	case proven:
 		return nil
-	case theirs.Numbering.Reshuffled:
+	case theirs.Reshuffled:
 		return BadFileError("it was written by several threads, which change the order of the entries: write it with one, or copy the input's column event or eventNumber into it")
-	case ground == ByName:
+	case p.ground == ByName:
 		return ErrUnproven
-	case ground == ByOrigin && theirs.Numbering.Unordered:
+	case p.ground == ByOrigin:
 		return ErrUnordered
 	}
 	return nil
 }
 
-func (f File) isROOT() (bool, error) {
-	var start bytes.Buffer
-	err := f.Fetch(&start, 0, min(f.Size, int64(len(magic))))
-	return err == nil && start.String() == magic, err
+func (all trees) named(name string) (tree, bool) {
+	i := slices.IndexFunc(all, func(t tree) bool { return t.Path == plainPath(name) })
+	if i < 0 {
+		return tree{}, false
+	}
+	return tree{name, all[i].Entries}, true
 }
 
-// main is the tree of that name, or else the only one that has entries.
-func (all trees) main(name string) tree {
-	if i := slices.IndexFunc(all, func(t tree) bool { return t.Path == plainPath(name) }); i >= 0 {
-		return tree{name, all[i].Entries}
+// main is the tree of that name, or else the only one that has entries. Those that are named like one of an input's go with that one.
+func (all trees) main(name string, input trees) tree {
+	if t, found := all.named(name); found {
+		return t
 	}
-	if filled := all.filled(); len(filled) == 1 {
+	filled := all.filled()
+	if len(filled) > 1 {
+		filled = slices.DeleteFunc(filled, func(t tree) bool { _, taken := input.named(t.Path); return taken })
+	}
+	if len(filled) == 1 {
 		return filled[0]
 	}
 	return tree{}
@@ -141,19 +237,6 @@ func (all trees) filled() trees {
 	return slices.DeleteFunc(slices.Clone(all), func(t tree) bool { return t.Entries == 0 })
 }
 
-// suggestedBy is the longest tree whose name a friend has too, or else whose count it has, or else the longest.
-func (all trees) suggestedBy(friend trees) tree {
-	filled := all.filled()
-	slices.SortStableFunc(filled, func(a, b tree) int { return cmp.Compare(b.Entries, a.Entries) })
-	for _, alike := range []func(a, b tree) bool{
-		func(a, b tree) bool { return a.Path == b.Path },
-		func(a, b tree) bool { return a.Entries == b.Entries },
-	} {
-		for _, t := range filled {
-			if slices.ContainsFunc(friend, func(other tree) bool { return alike(t, other) }) {
-				return t
-			}
-		}
-	}
-	return append(filled, tree{})[0]
+func (all trees) longestFirst() trees {
+	return slices.SortedStableFunc(slices.Values(all), func(a, b tree) int { return cmp.Compare(b.Entries, a.Entries) })
 }

@@ -24,7 +24,7 @@ func TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents(t *testing.T) {
 func TestLargeEventNumbersAreComparedExactly(t *testing.T) {
 	file := func(name string) File { return fileOf(read(t, "testdata/skims/friend-"+name+".root")) }
 	for name, sound := range map[string]bool{"late": true, "late-rounded": true, "late-reversed": false} {
-		if _, err := new(Reader).Befriend(t.Context(), file("late"), file(name), "", ByOrigin); (err == nil) != sound {
+		if _, err := new(Reader).Befriend(t.Context(), file("late"), file(name), "", ByList); (err == nil) != sound {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -44,7 +44,7 @@ func TestAllEventNumbersAreCompared(t *testing.T) {
 	for name, want := range map[string][2]string{ // by name alone, and if it is vouched for
 		"tree": {}, "kept": {}, "leaves": {}, "low-bits": {}, "fields": {}, "threads-in-order": {},
 		"last-swapped": {differs, differs}, "kept-last-swapped": {differs, differs}, "fields-last-swapped": {differs, differs},
-		"fields-from-1500": {differs, differs}, "not": {unproven, ""}, "not-by-threads": {threads, threads},
+		"fields-from-1500": {differs, differs}, "not": {unproven, "kept the input's order"}, "not-by-threads": {threads, threads},
 	} {
 		for _, input := range []string{"tree", "fields"} {
 			for i, want := range want {
@@ -60,11 +60,11 @@ func TestAllEventNumbersAreCompared(t *testing.T) {
 	}
 }
 
-// Bug 5001. None of these friends has event numbers.
-func TestAnRNTupleThatThreadsMayHaveWrittenNeedsMoreThanItsOrigin(t *testing.T) {
+// Bugs 2530 and 5001. None of these friends has event numbers.
+func TestAFriendWithNoColumnOfItsInputsNeedsMoreThanItsOrigin(t *testing.T) {
 	var rd Reader
-	for name, byOrigin := range map[string]error{"threads": ErrUnordered, "threads-merged": ErrUnordered, "one-thread": nil, "uproot": nil} {
-		for ground, want := range map[Ground]error{ByName: ErrUnproven, ByOrigin: byOrigin, ByList: nil} {
+	for _, name := range []string{"threads", "threads-merged", "one-thread", "uproot"} {
+		for ground, want := range map[Ground]error{ByName: ErrUnproven, ByOrigin: ErrUnordered, ByList: nil} {
 			if _, err := rd.Befriend(t.Context(), skim(t, "numbered-tree"), skim(t, "scores-"+name), "", ground); !errors.Is(err, want) {
 				t.Errorf("%s, on ground %d: got %v, want %v", name, ground, err, want)
 			}
@@ -85,6 +85,55 @@ func TestADamagedFriendDoesNotPass(t *testing.T) {
 			clear(damaged[at : at+8])
 			if _, err := rd.Befriend(t.Context(), skim(t, "numbered-tree"), fileOf(damaged), "", ByOrigin); err == nil {
 				t.Errorf("%s passes with zeros at %d", name, at)
+			}
+		}
+	}
+}
+
+func rows(t *testing.T, name string) File {
+	return fileOf(read(t, "testdata/skims/rows-"+name+".parquet"))
+}
+
+// Bugs 7103 and 7108.
+func TestFriendsAreComparedInEitherFormat(t *testing.T) {
+	var rd Reader
+	for name, want := range map[string]string{
+		"input": "<nil>", "low-bits": "<nil>", "within": "<nil>",
+		"short": "has 2999 entries", "swapped": "event differs", "swapped-of-other-name": "eventNumber differs", "missing": "event differs",
+	} {
+		for _, input := range []File{rows(t, "input"), skim(t, "numbered-tree"), skim(t, "numbered-fields")} {
+			for _, ground := range []Ground{ByName, ByOrigin, ByList} {
+				if _, err := rd.Befriend(t.Context(), input, rows(t, name), "", ground); !strings.Contains(fmt.Sprint(err), want) {
+					t.Errorf("%s, on ground %d: got %v, want %q", name, ground, err, want)
+				}
+			}
+		}
+	}
+	for name, want := range map[string]string{"tree": "Events <nil>", "last-swapped": "event differs"} {
+		if got := fmt.Sprintln(rd.Befriend(t.Context(), rows(t, "input"), skim(t, "numbered-"+name), "any", ByList)); !strings.Contains(got, want) {
+			t.Errorf("ROOT's %s beside Parquet: %s", name, got)
+		}
+	}
+}
+
+// Bug 2530.
+func TestACopiedColumnShowsTheOrderIfItTellsEventsApart(t *testing.T) {
+	var rd Reader
+	for name, want := range map[string]error{"pt": nil, "pt-in-folds": ErrUnordered, "block": ErrUnordered} {
+		if _, err := rd.Befriend(t.Context(), rows(t, "input"), rows(t, name), "", ByOrigin); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", name, err, want)
+		}
+	}
+}
+
+// Bug 7104.
+func TestATreeOfBookkeepingMakesNoFriends(t *testing.T) {
+	var rd Reader
+	for _, tree := range []string{"", "nominal"} {
+		for _, name := range []string{"sound", "short", "one-left", "none-left", "only"} {
+			got, err := rd.Befriend(t.Context(), skim(t, "booked-input"), skim(t, "booked-"+name), tree, ByList)
+			if passes := err == nil; passes != (name == "sound") || passes && got != "scores" {
+				t.Errorf("%s, with the tree %q: %q, %v", name, tree, got, err)
 			}
 		}
 	}

@@ -17,6 +17,7 @@ func FuzzReaders(f *testing.F) {
 	good := read(f, "testdata/none.root")
 	f.Add(good)
 	f.Add(read(f, "testdata/zstd.root"))
+	f.Add(read(f, "testdata/groups.parquet"))
 	for _, name := range []string{"Events", "Note", "deep", "Runs", "Columns", "TTree", "\x01x"} {
 		f.Add(bytes.ReplaceAll(good, []byte(name), []byte(name[:len(name)-1]+"\xe9")))
 	}
@@ -37,7 +38,7 @@ func FuzzReaders(f *testing.F) {
 		check(rd.Chunks(t.Context(), fileOf(data), all))
 		for _, tree := range []string{"Events", "Columns", "deep/Runs"} {
 			check(countIn(t, &rd, data, tree))
-			check(rd.View(t.Context(), fileOf(data), tree, nil))
+			check(rd.View(t.Context(), fileOf(data), tree, []string{AllMetadata}))
 			check(rd.Befriend(t.Context(), fileOf(data), fileOf(data), tree, ByOrigin))
 			ranges, err := locateIn(t, &rd, data, tree, "*")
 			if check(ranges, err); slices.ContainsFunc(ranges, func(r Range) bool { return !all.Cover(r) }) {

@@ -1,5 +1,5 @@
 // Package rootfile reads what tess must know of ROOT files: how many entries a tree has, whether a friend has its
-// events, where each column lies, and how to hide the file's other objects from a range. It counts Parquet files too, and finds their columns.
+// events, where each column lies, and how to hide the file's other objects from a range. It counts and compares Parquet files too, and finds their columns.
 package rootfile
 
 import (
@@ -68,6 +68,7 @@ type (
 
 		// Each of these asks for something else.
 		List, Number    bool
+		Column          string // to number
 		View            bool
 		Shown           []string
 		Locate          []selection
@@ -81,6 +82,7 @@ type (
 		Trees          trees
 		Numbering      numbering
 		View           *View
+		Total          string // see MetadataError
 		Located        []Ranges
 		Learned        selection
 		Problem        string
@@ -214,11 +216,11 @@ func init() { //nolint:gochecknoinits // see above
 		exitIf(in.Decode(&q))
 		switch file := (&remote{in: in, out: out, size: q.Size}); {
 		case q.List:
-			r.Trees, err = listTrees(file, q.Size)
+			r.Trees, err = listTrees(file, q.Size, q.Tree)
 		case q.Number:
-			r.Numbering, err = number(file, q.Size, q.Tree)
+			r.Numbering, err = number(file, q.Size, q.Tree, q.Column)
 		case q.View:
-			r.View, err = view(file, q.Size, q.Tree, q.Shown)
+			r.View, r.Total, err = view(file, q.Size, q.Tree, q.Shown)
 		case q.Locate != nil:
 			r.Located, err = locate(file, q.Size, q.Locate)
 		case q.Chunks:

@@ -1,14 +1,9 @@
 package rootfile
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-
-	"github.com/parquet-go/parquet-go/encoding/thrift"
-	"github.com/parquet-go/parquet-go/format"
 )
 
 // parquetMagic starts and ends every Parquet file. Such a file is like a ROOT file with one tree, which answers to every name.
@@ -23,40 +18,20 @@ func isParquet(r io.ReaderAt, size int64) bool {
 
 // openParquet reads a file's footer.
 func openParquet(r io.ReaderAt, size int64) (o *object, rows int64, err error) {
-	const trailer = 8
-	read := section(r, size)
-	end := read(max(size-trailer, 0), trailer)
-	if len(end) < trailer || string(end[4:]) != parquetMagic {
-		return nil, 0, errors.New("it is a Parquet file that is cut short, or was never closed")
-	}
-	length := int64(binary.LittleEndian.Uint32(end))
-	var footer format.FileMetaData
-	if err := thrift.Unmarshal(new(thrift.CompactProtocol), read(size-trailer-length, length), &footer); err != nil {
-		return nil, 0, fmt.Errorf("it is damaged: its Parquet footer: %w", err)
+	f, err := readFooter(r, size)
+	if err != nil {
+		return nil, 0, err
 	}
 	o = &object{top: &column{}, named: map[string][]*column{}}
-	o.record = Ranges{{End: int64(len(parquetMagic))}, {max(size-max(trailer+length, parquetTail), 0), size}}
-	for _, group := range footer.RowGroups {
-		if rows += group.NumRows; group.NumRows < 0 || group.NumRows > MaxEntries || rows > MaxEntries {
-			return nil, 0, fmt.Errorf("it claims %d entries", group.NumRows)
-		}
+	o.record = Ranges{{End: int64(len(parquetMagic))}, {max(min(f.start, size-parquetTail), 0), size}}
+	for _, group := range f.RowGroups {
 		for _, chunk := range group.Columns {
-			if chunk.FilePath != "" {
-				return nil, 0, errors.New("it only describes other Parquet files, whose events would count twice: leave it out")
-			}
-			start, m := chunk.MetaData.DataPageOffset, chunk.MetaData
-			if m.DictionaryPageOffset > 0 && (start == 0 || m.DictionaryPageOffset < start) {
-				start = m.DictionaryPageOffset
-			}
-			c := o.parquetColumn(m.PathInSchema)
-			c.chunks = append(c.chunks, Range{start, start + m.TotalCompressedSize})
+			c := o.parquetColumn(chunk.MetaData.PathInSchema)
+			c.chunks = append(c.chunks, chunk.pages())
 		}
-	}
-	if rows != footer.NumRows {
-		return nil, 0, fmt.Errorf("it is damaged: it claims %d entries, and its row groups have %d", footer.NumRows, rows)
 	}
 	o.columns = o.top.below(nil)
-	return o, rows, nil
+	return o, f.NumRows, nil
 }
 
 // parquetColumn finds or adds a column. As in the Python package, Jet.list.element.pt is named Jet.pt.

@@ -1,6 +1,8 @@
 package rootfile
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -54,5 +56,28 @@ func TestADamagedParquetFooterIsTheFilesFault(t *testing.T) {
 		if err == nil && n != 30 {
 			t.Fatalf("it has %d entries", n)
 		}
+	}
+}
+
+// Bug 7107.
+func TestALaterRangeOfAParquetFileNeedsItsTotalsNamed(t *testing.T) {
+	var rd Reader
+	for pattern, want := range map[string]error{"other": MetadataError("sum/w"), "sum/w": nil, "sum/*": nil, "*": nil, AllMetadata: nil} {
+		if v, err := rd.View(t.Context(), rows(t, "with-total"), "any", []string{pattern}); v != nil || !errors.Is(err, want) {
+			t.Errorf("with %s, its view is %v, %v", pattern, v, err)
+		}
+	}
+	if _, err := rd.View(t.Context(), rows(t, "input"), "any", nil); err != nil {
+		t.Errorf("a file that has only Arrow's schema: %v", err)
+	}
+}
+
+// Bug 6308.
+func TestParquetMetadataNeedsNoValue(t *testing.T) {
+	data := bytes.Replace(read(t, "testdata/skims/rows-with-total.parquet"), []byte("\x0acalibrated\x18\x00"), []byte("\x0acalibrated"), 1)
+	length := data[len(data)-parquetTrailer:]
+	binary.LittleEndian.PutUint32(length, binary.LittleEndian.Uint32(length)-2)
+	if _, err := new(Reader).Befriend(t.Context(), fileOf(data), fileOf(data), "", ByOrigin); err != nil {
+		t.Error(err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strings"
 
 	"go-hep.org/x/hep/groot/rbytes"
 	"go-hep.org/x/hep/groot/riofs"
@@ -104,31 +103,15 @@ func countRNTuple(file *riofs.File, data []byte) (entries int64, _ error) {
 	return entries, err
 }
 
-// schema returns the header's lists of fields, columns and aliases, and the library that wrote it.
-func schema(file *riofs.File, a anchor) (lists cursor, writer string, _ error) {
+// schema returns the header's lists of fields, columns and aliases.
+func schema(file *riofs.File, a anchor) (lists cursor, _ error) {
 	header, err := envelope(file, headerType, a.Header)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	header.skipFlags()
-	_, _, writer = header.text(), header.text(), header.text() // after its name and description
-	return header, writer, nil
-}
-
-// mayBeUnordered reports whether threads can have changed the order of an RNTuple's entries. Each of ROOT's fills clusters of its own,
-// and adds them when it is ready. hadd keeps those apart. uproot has no such threads.
-func mayBeUnordered(file *riofs.File, data []byte) (bool, error) {
-	a, _, groups, err := clusterGroups(file, data)
-	if err != nil {
-		return false, err
-	}
-	var clusters int64
-	for _, group := range groups {
-		group.take(8 + 8) // its entries
-		clusters += group.i32()
-	}
-	_, writer, err := schema(file, a)
-	return clusters > 1 && !strings.HasPrefix(writer, "Uproot"), err
+	_, _, _ = header.text(), header.text(), header.text() // its name, description and writer
+	return header, nil
 }
 
 // pageLists returns a group's clusters. Each has a count of columns, and a frame of pages for each.
@@ -150,7 +133,7 @@ func readRNTuple(top *column, file *riofs.File, data []byte) error {
 	if err != nil {
 		return err
 	}
-	header, _, err := schema(file, a)
+	header, err := schema(file, a)
 	if err != nil {
 		return err
 	}

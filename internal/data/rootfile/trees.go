@@ -20,8 +20,13 @@ const uncounted = MaxEntries + 1
 
 type trees []tree
 
-func listTrees(r io.ReaderAt, size int64) (list trees, err error) {
+// listTrees gives the name to a Parquet file's only one.
+func listTrees(r io.ReaderAt, size int64, name string) (list trees, err error) {
 	defer recoverAs(&err)
+	if isParquet(r, size) {
+		_, rows, err := openParquet(r, size)
+		return trees{{name, rows}}, err
+	}
 	file, err := open(r, size)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"example.org/tess/api"
 )
 
 // A file's other objects, such as the tree with its sum of weights, describe the whole file. A program that is run for each range of
@@ -47,9 +49,12 @@ type Patch struct {
 }
 
 // View hides all of a file's objects but those that a pattern or the tree's name matches. It is nil if none are left to hide.
-// Its errors are those of Count.
+// Its errors are those of Count, or a MetadataError.
 func (rd *Reader) View(ctx context.Context, f File, tree string, patterns []string) (*View, error) {
 	r, err := rd.ask(ctx, question{Size: f.Size, Tree: tree, View: true, Shown: patterns}, f.Fetch)
+	if r.Total != "" {
+		return nil, MetadataError(api.Clip(r.Total))
+	}
 	return r.View, err
 }
 
@@ -109,11 +114,20 @@ type viewer struct {
 	order   []string
 }
 
-func view(r io.ReaderAt, size int64, tree string, patterns []string) (_ *View, err error) {
+func view(r io.ReaderAt, size int64, tree string, patterns []string) (v *View, total string, err error) {
 	defer recoverAs(&err)
-	if isParquet(r, size) {
-		return nil, nil
+	if !isParquet(r, size) {
+		v, err = viewOfROOT(r, size, tree, patterns)
+		return v, "", err
 	}
+	f, err := readFooter(r, size)
+	if err != nil {
+		return nil, "", err
+	}
+	return nil, f.total(patterns), nil
+}
+
+func viewOfROOT(r io.ReaderAt, size int64, tree string, patterns []string) (*View, error) {
 	w := &viewer{read: section(r, size), size: size, tree: plainPath(tree), patterns: patterns, hidden: map[string][]*rawKey{}}
 	header := w.read(0, headerSize)
 	w.walk(topFolder(header), "", false)
@@ -155,6 +169,13 @@ func plainPath(name string) string {
 	return strings.Join(parts, "/")
 }
 
+func matchesAny(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		matches, _ := path.Match(plainPath(pattern), name) // a bad pattern may still be a name
+		return matches || plainPath(pattern) == name || pattern == name
+	})
+}
+
 // walk notes what to hide in the folder whose record is at an offset. shown is set within one that the user has named.
 func (w *viewer) walk(offset int64, prefix string, shown bool) {
 	const deepest = 100
@@ -164,10 +185,7 @@ func (w *viewer) walk(offset int64, prefix string, shown bool) {
 	f, hides := readFolder(offset, w.read), false
 	for _, key := range f.keys {
 		name := prefix + key.Name
-		named := shown || slices.ContainsFunc(w.patterns, func(pattern string) bool {
-			matches, _ := path.Match(plainPath(pattern), name) // a bad pattern may still be a name
-			return matches || plainPath(pattern) == name
-		})
+		named := shown || matchesAny(w.patterns, name)
 		switch {
 		case key.isFolder():
 			w.walk(key.Seek+int64(key.KeyLen), name+"/", named)

@@ -27,8 +27,10 @@ func (f *friendships) check(ctx context.Context, a *Attempt, step int) error {
 			input, friend := a.b.GetInputs()[i], named.GetInputs()[i]
 			tree, err := a.runner.counter.Befriend(ctx, a.rootFile(ctx, input), a.rootFile(ctx, friend), wanted, groundOf(named, input.GetFile(), friend.GetFile()))
 			if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
-				if bad == rootfile.ErrUnproven || bad == rootfile.ErrUnordered {
-					bad += rootfile.BadFileError(". Copy the input's event numbers into the friend, or say which files pair with --friend-list " + named.GetName() + "=FILE")
+				if copied, mends := map[rootfile.BadFileError]string{
+					rootfile.ErrUnproven: "the input's event numbers", rootfile.ErrUnordered: "the input's event numbers, or another column that has one number for each event,",
+				}[bad]; mends {
+					bad += rootfile.BadFileError(". Copy " + copied + " into the friend, or say which files pair with --friend-list " + named.GetName() + "=FILE")
 				}
 				return fault.Blame("%s cannot be the friend of %s (--friend %s): %v", friend.GetFile().Shown(), input.GetFile().Shown(), named.GetName(), bad)
 			} else if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/inputs"
 )
 
 // views is how the ranges after the first see an input and its friends. See rootfile.View.
@@ -44,12 +45,14 @@ func (v *views) make(ctx context.Context, a *Attempt, step int) (err error) {
 		in, tree := a.b.GetInputs()[i], a.b.GetProgram().GetEntries()
 		if k > 0 {
 			friend := a.b.GetFriends()[k-1]
-			if in, tree = friend.GetInputs()[i], a.friends.trees[friend.GetName()]; tree == "" { // it is not a ROOT file
+			if in, tree = friend.GetInputs()[i], a.friends.trees[friend.GetName()]; tree == "" { // it is of another format
 				continue
 			}
 		}
 		all[k], err = a.runner.counter.View(ctx, a.rootFile(ctx, in), tree, a.b.GetProgram().GetAlsoRead())
-		if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
+		if key, ok := errors.AsType[rootfile.MetadataError](err); ok {
+			return inputs.HasTotal(in, string(key))
+		} else if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
 			return fault.Blame("cannot list the objects of %s (--entries): %v", in.GetFile().Shown(), bad)
 		} else if err != nil {
 			return err

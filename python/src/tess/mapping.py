@@ -17,7 +17,7 @@ from tess.command import Error, Refusal, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.partial import ADDS, Gleanings
 from tess.results import parts
-from tess.task import Inputs, Needs, Options, Task, TaskFailed, flags, merge, submit
+from tess.task import Inputs, Needs, Options, Task, TaskFailed, flags, merge, result_names, submit
 from tess.witness import Evidence
 
 T = TypeVar("T")
@@ -89,7 +89,7 @@ class MapTask(Task, Generic[T]):
         if not self.reduce_id and not joining.task and self._record == RESULT:  # a skim's files stay apart
             is_split = self.status()["state"] == "done"  # while it waits for another task, one job stands for all
             jobs = [job for job in self.jobs() if not job.get("intermediate")] if is_split else []
-            if jobs and len(set(_names(jobs))) == len(jobs):
+            if jobs and len(set(result_names(jobs))) == len(jobs):
                 joining.task = self.id
             elif join := json.loads(run("show", "--json", str(self.id)))["spec"]["program"]["merge"]:
                 joining.task = merge(self.id, join, output=RESULT, **joining.needs).id
@@ -149,7 +149,7 @@ class MapTask(Task, Generic[T]):
         state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
         if state == "failed":
             self.wait()
-        named = zip(_names([group for group, _ in groups]), groups, strict=True)
+        named = zip(result_names([group for group, _ in groups]), groups, strict=True)
         found = {name: Partial[T](self._shown(value), float(group["share"])) for name, (group, value) in named}
         if state == "done" and Task(self.last_id).status()["state"] == "done":
             results = self.results(progress=False)
@@ -196,7 +196,7 @@ class MapTask(Task, Generic[T]):
             manifest = Task(self.last_id).get(
                 folder, glob=None if self._record == RESULT else self._record, allow_equal_inputs=allow_equal_inputs
             )
-            for job, name in zip(manifest["jobs"], _names(manifest["jobs"]), strict=True):
+            for job, name in zip(manifest["jobs"], result_names(manifest["jobs"]), strict=True):
                 if not (path := Path(folder, str(job["job"]), self._record)).exists():
                     continue
                 for part in parts(path, classes, evidence):
@@ -224,17 +224,6 @@ class MapTask(Task, Generic[T]):
 
 def _left(timeout: float | None, start: float) -> float | None:
     return None if timeout is None else start + timeout - time.monotonic()
-
-
-def _names(jobs: list[dict[str, Any]]) -> list[str]:
-    """Return the key of each job's result: its dataset and labels, which are quoted if two would look alike."""
-
-    def key(job: dict[str, Any], show: Callable[[str], str]) -> str:
-        labels = (f"{name}={show(value)}" for name, value in sorted(job.get("labels", {}).items()))
-        return " ".join([job.get("dataset", ""), *labels]).strip()
-
-    plain, quoted = ([key(job, show) for job in jobs] for show in (str, repr))
-    return plain if len(set(plain)) == len(set(quoted)) else quoted
 
 
 def _within(column: str, friends: Sequence[str]) -> str:
@@ -351,6 +340,9 @@ def map(
     given |= parcel.traced(options)
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": [*filter(None, [write]), record]}
     given["merge"] = join
+    if not work.takes_chunk:  # so it has no way to a Parquet file's metadata. See rootfile.AllMetadata.
+        named = options.get("also_read") or ()
+        given["also_read"] = [*([named] if isinstance(named, str) else named), "parquet-metadata"]
     given["columns"] = _hint(names and [_within(name, friends) for name in (*names, *some)])
     if reading.used is not None:
         given["columns"] = None  # the grid learns those that its files have

@@ -5,7 +5,7 @@ import os
 import re
 import shlex
 import time
-from collections.abc import Iterable, Iterator, KeysView, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence, Set
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +31,17 @@ class TaskFailed(Error):
         """The input that it was reading, by its path in the archive, if that is known."""
         self.traceback = traceback
         """Its Python traceback, or else the end of its stderr."""
+
+
+def result_names(jobs: list[dict[str, Any]]) -> list[str]:
+    """Return the key of each job's result: its dataset and labels, which are quoted if two would look alike."""
+
+    def key(job: dict[str, Any], show: Callable[[str], str]) -> str:
+        labels = (f"{name}={show(value)}" for name, value in sorted(job.get("labels", {}).items()))
+        return " ".join([job.get("dataset", ""), *labels]).strip()
+
+    plain, quoted = ([key(job, show) for job in jobs] for show in (str, repr))
+    return plain if len(set(plain)) == len(set(quoted)) else quoted
 
 
 @dataclass(frozen=True)
@@ -66,8 +77,23 @@ class Task:
         return Task(self.last_id).status()["state"] not in ("queued", "running")
 
     def meta(self) -> dict[str, dict[str, str]]:
-        """Return the metadata of each of its datasets, once it has started."""
-        return {job.get("dataset", ""): job.get("meta", {}) for job in self.jobs()}
+        """Return the metadata of each of its datasets, once it has started.
+
+        Samples of one name whose metadata differs have their labels in their keys too, as their results have.
+        """
+        jobs = self.jobs()
+
+        def by(names: list[str]) -> tuple[dict[str, dict[str, str]], set[str]]:
+            pairs = [(name, job.get("meta", {})) for name, job in zip(names, jobs, strict=True)]
+            last = dict(pairs)
+            return last, {name for name, meta in pairs if meta != last[name]}
+
+        datasets = [job.get("dataset", "") for job in jobs]
+        _, mixed = by(datasets)
+        found, mixed = by([b if a in mixed else a for a, b in zip(datasets, result_names(jobs), strict=True)])
+        if mixed:
+            raise Error(f"the jobs of {min(mixed)!r} have different metadata: see jobs()")
+        return found
 
     def wait(self, timeout: float | None = None, *, progress: bool = False) -> None:
         """Return once the task is done. Raise TaskFailed if it cannot be, and TimeoutError after so many seconds."""

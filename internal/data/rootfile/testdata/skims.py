@@ -49,6 +49,13 @@ for name, trees in {
     with uproot.recreate(f"friend-{name}.root") as file:
         for tree, numbers in trees.items():
             file.mktree(tree, {"event": np.array(numbers)})
+for name, trees in {
+    "input": {"nominal": 50, "sumWeights": 1}, "sound": {"scores": 50, "sumWeights": 1}, "short": {"scores": 49, "sumWeights": 1},
+    "one-left": {"scores": 1, "sumWeights": 1}, "none-left": {"scores": 0, "sumWeights": 1}, "only": {"sumWeights": 1},
+}.items():
+    with uproot.recreate(f"booked-{name}.root") as file:
+        for tree, entries in trees.items():
+            file.mktree(tree, {"total" if tree == "sumWeights" else "eventNumber": np.arange(entries)})
 LATE = 10**9 + np.arange(8)
 for name, late in {"late": LATE, "late-reversed": LATE[::-1].copy(), "late-rounded": LATE.astype("f4")}.items():
     with uproot.recreate(f"friend-{name}.root") as file:

@@ -30,11 +30,22 @@ func (cfg *Config) hidden(i int, v *rootfile.View, offset int64) error {
 	if len(names) > 1 {
 		what, option = "one of "+whose+strings.Join(names[:min(len(names), few)], ", ")+" and the objects beside them", "NAME"
 	}
-	if strings.ContainsAny(option, " *?[;&|<>()$'\"\\") {
-		option = fmt.Sprintf("%q", option)
-	}
 	return HiddenError{fault.Blame("the program read %s, or all of the file. That is the whole file's, so if two ranges returned it, it would be counted twice: "+
-		"read it only when {first} is 0, or give --also-read %s if no output adds it up", what, option)}
+		"read it only when {first} is 0, or give --also-read %s if no output adds it up", what, asWord(option))}
+}
+
+// HasTotal is the error for a later range of a Parquet file whose metadata under a key may be a total.
+func HasTotal(in *api.Input, key string) error {
+	return HiddenError{fault.Blame("%s has the metadata %s. That is the whole file's, and readers copy it by themselves, so it may be counted once for each range: "+
+		"give --also-read %[2]s if no output adds it up, or leave --entries out", in.GetFile().Shown(), asWord(key))}
+}
+
+// asWord quotes a name for a shell, if it needs that.
+func asWord(name string) string {
+	if strings.ContainsAny(name, " *?[;&|<>()$'\"\\") {
+		return fmt.Sprintf("%q", name)
+	}
+	return name
 }
 
 // viewing is a source that has the views of its inputs too. It fails a read of a trap, so that no cache of the kernel's can answer the next.
