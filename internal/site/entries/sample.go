@@ -11,7 +11,7 @@ func (d Division) Sample(share float64, windows int, name string) Division {
 	sum := sha256.Sum256([]byte(name))
 	d.phase = float64(binary.BigEndian.Uint32(sum[:])) / (1 << 32)
 	taken := min(int64(float64(float64(d.Entries)*share)+d.phase), d.Entries) // the conversion keeps processors from fusing the two operations
-	if d.partial = share < 1; d.partial { // entry 0 is left out: see Range
+	if d.partial = share < 1; d.partial {                                     // entry 0 is left out: see Range
 		taken = min(taken, max(d.Entries-1, 0))
 	}
 	d.Entries, d.LeftOut, d.windows = taken, d.Entries-taken, min(max(windows, 1), d.Steps)
