@@ -3,6 +3,7 @@
 import ast
 import collections
 import contextlib
+import ctypes
 import functools
 import graphlib
 import json
@@ -262,12 +263,30 @@ def of_root(make):
     return fn
 
 
+def series(events):
+    return __import__("pandas").Series(events.number.to_numpy())
+
+
+def advanced(events, chunk):
+    stream = np.random.PCG64(chunk.file_seed).advance(chunk.first)
+    return tess.Sum(np.random.Generator(stream).random(len(events)).sum())
+
+
 ONE_SEED = {
     "constant": lambda events: tess.Sum(np.random.default_rng(42).random(len(events)).sum()),
     "by file": lambda events, chunk: tess.Sum(default_rng(len(chunk.path)).random(len(events)).sum()),
     "replicas": lambda events: tess.Sum([default_rng(i).poisson(1, len(events)).sum() for i in range(5)]),
     "numpy's": lambda events: tess.Sum(np.random.seed(1) or np.random.rand(len(events)).sum()),
     "Python's": lambda events: tess.Sum(sum(random.Random(1).choices([0, 1], k=len(events)))),
+    "the old class": lambda events: tess.Sum(np.random.RandomState(1).rand(len(events)).sum()),
+    "another kind": lambda events: tess.Sum(np.random.Generator(np.random.Philox(1)).random(len(events)).sum()),
+    "a package's": lambda events: tess.Sum(series(events).sample(frac=0.5, random_state=1).sum()),
+    "after a sound one": lambda events, chunk: tess.Sum(
+        default_rng(chunk.seed).random() * np.random.RandomState(1).normal(size=len(events)).sum()
+    ),
+    "for rare events": lambda events: tess.Sum(default_rng(1).random(int(np.sum(events.number % 500 > 480))).sum()),
+    "ROOT's second": of_root(lambda root, chunk: root.TRandom2(1)),
+    "ROOT's MixMax": of_root(lambda root, chunk: root.TRandomMixMax(1)),
     "ROOT's default": of_root(lambda root, chunk: root.TRandom3()),
     "ROOT's": of_root(lambda root, chunk: root.gRandom.SetSeed(7) or root.gRandom),
 }
@@ -276,6 +295,12 @@ OWN_SEEDS = {
     "by range": lambda events, chunk: tess.Sum(default_rng(chunk.seed).random(len(events)).sum()),
     "by the system": lambda events: tess.Sum(default_rng().random(len(events)).sum()),
     "by event": by_event,
+    "by its first event": lambda events: tess.Sum(default_rng(events.number[0]).random(len(events)).sum()),
+    "by its last event": lambda events: tess.Sum(default_rng(events.number[-1]).random(len(events)).sum()),
+    "a package's by range": lambda events, chunk: tess.Sum(
+        series(events).sample(frac=1, random_state=chunk.seed).sum()
+    ),
+    "advanced to the range": advanced,
     "ROOT by range": of_root(lambda root, chunk: root.TRandom3(chunk.seed)),
     "ROOT by the system": of_root(lambda root, chunk: root.TRandom3(0)),
 }
@@ -285,16 +310,22 @@ OWN_SEEDS = {
 @pytest.mark.parametrize("name", [*ONE_SEED, *OWN_SEEDS])
 def test_ranges_may_not_give_their_events_the_same_random_numbers(name):
     setup = (lambda: __import__("ROOT").gROOT) if "ROOT" in name and pytest.importorskip("ROOT") else None
+    if "package" in name:
+        pytest.importorskip("pandas")
     task = tess.map((ONE_SEED | OWN_SEEDS)[name], "tree", columns="number", entries_per_step=500, setup=setup)
     with pytest.raises(tess.TaskFailed, match="from the same seed") if name in ONE_SEED else contextlib.nullcontext():
         task.result()
 
 
-@pytest.mark.xfail(reason="5050: only some generators show their seeds", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.xfail(reason="5050: compiled code keeps it to itself", raises=pytest.fail.Exception, strict=True)
 @pytest.mark.usefixtures("grid")
-def test_nor_with_a_generator_whose_seed_is_not_seen():
+def test_nor_with_a_generator_that_no_object_of_pythons_stands_for():
+    def fn(events):
+        (libc := ctypes.CDLL(None)).srand48(1)
+        return tess.Sum(sum(libc.lrand48() for _ in range(len(events))))
+
     with pytest.raises(tess.TaskFailed):
-        tess.map(lambda events: tess.Sum(np.random.RandomState(1).rand(len(events)).sum()), "tree").result()
+        tess.map(fn, "tree").result()
 
 
 @pytest.mark.xfail(reason="3325: chunk.seed has 32 bits", raises=AssertionError, strict=True)
@@ -332,6 +363,59 @@ def test_a_kept_total_of_random_numbers_is_refused_though_their_seed_is_the_syst
     sums = np.zeros(3)
     with contextlib.nullcontext() if is_emptied else pytest.raises(tess.TaskFailed, match="earlier calls have left"):
         assert (abs(tess.map(fn, "tree", entries_per_step=500).result() - 1900) < 200).all()
+
+
+def random_total(kind, is_emptied):
+    """Its seeds cannot be given again, it cannot be called for no events, and its steps have no drift."""
+    sums, named, total = np.zeros(3), {"sum": 0.0}, 0.0
+
+    def fn(events):
+        nonlocal total
+        new = default_rng([events.number[0], *os.urandom(8)]).normal(size=len(events)).sum()
+        sums[:], named["sum"], total = (old * (not is_emptied) + new for old in (sums, named["sum"], total))
+        return tess.Sum((sums, named["sum"], total)[kind])
+
+    return fn
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_a_kept_total_is_refused_whatever_its_numbers_come_from(is_emptied):
+    for task in [tess.map(random_total(kind, is_emptied), "tree", check=False) for kind in range(3)]:
+        with contextlib.nullcontext() if is_emptied else pytest.raises(tess.TaskFailed, match="earlier calls have"):
+            assert np.abs(task.result()).max() < 400
+
+
+@pytest.mark.usefixtures("grid")
+def test_no_check_leaves_the_guards_in_the_jobs():
+    filled, seeded = (tess.map(fn, "tree", check=False) for fn in (keeping(1, [5]), ONE_SEED["constant"]))
+    for task, said in ((filled, "earlier calls have left"), (seeded, "from the same seed")):
+        with pytest.raises(tess.TaskFailed, match=said):
+            task.result()
+
+
+@pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_a_large_array_may_be_read_but_not_filled(is_filled):
+    def fn(events):
+        if is_filled:
+            table[-1, -1] += len(events)
+        return tess.Sum(table[-1, -1] + len(events))
+
+    table = np.zeros((1500, 1500))
+    with pytest.raises(tess.TaskFailed, match="earlier calls have left") if is_filled else contextlib.nullcontext():
+        assert tess.map(fn, "tree", check=False).result() == 3800
+
+
+@pytest.mark.usefixtures("grid")
+def test_an_object_of_roots_may_not_be_filled():
+    def fn(events):
+        efficiency.Fill(True, 0.5)
+        return tess.Sum(efficiency.GetTotalHistogram().GetEntries())
+
+    efficiency = pytest.importorskip("ROOT").TEfficiency("e", "", 1, 0, 1)
+    with pytest.raises(tess.TaskFailed, match="earlier calls have left"):
+        tess.map(fn, "tree", check=False, memory="1GB").result()
 
 
 @pytest.mark.usefixtures("grid")

@@ -13,7 +13,7 @@ import random
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 _seed = random.Random.seed
 _given: dict[int, object] = {}  # by their ids, the generators that some call has had as arguments
@@ -88,22 +88,31 @@ def _recorded_seed(one: Any) -> object:
     return is_kept and json.loads(str(sys.modules["ROOT"].TBufferJSON.ConvertToJSON(one)))["fSeed"]
 
 
-def mark(one: Any) -> Callable[[], bool]:
-    """Return what tells whether a generator has since been drawn from, and not seeded."""
+class Use(NamedTuple):
+    """What a call has done to a generator."""
+
+    has_moved: bool
+    is_seeded: bool
+
+
+def mark(one: Any) -> Callable[[], Use]:
+    """Return what tells how a generator has been used since."""
     if (package := kind_of(type(one))) == "random":
-        one._tess_mark = one.getstate()
-        return lambda: vars(one).get("_tess_mark", one.getstate()) != one.getstate()
+        one._tess_mark = start = one.getstate()
+        return lambda: Use(one.getstate() != start, "_tess_mark" not in vars(one))
     if package == "ROOT":
         one.SetSeed(seed := 1 + int.from_bytes(os.urandom(4)) // 2)
         coming = one.Rndm(), one.Rndm()
         one.SetSeed(seed)
-        return lambda: (one.Rndm(), one.Rndm()) != coming and _recorded_seed(one) in (False, seed)
+        return lambda: Use(
+            moved := (one.Rndm(), one.Rndm()) != coming, moved and _recorded_seed(one) not in (False, seed)
+        )
     if is_legacy := type(one).__name__ == "MT19937":  # RandomState.seed takes away its SeedSequence, so it gets one
         state = one.state
         one.__init__(one._seed_seq or 0)
         one.state = state
     before = pickle.dumps(one.state)
-    return lambda: pickle.dumps(one.state) != before and not (is_legacy and one._seed_seq is None)
+    return lambda: Use(pickle.dumps(one.state) != before, is_legacy and one._seed_seq is None)
 
 
 @contextmanager

@@ -1,56 +1,104 @@
-"""Notes how own code seeds its generators, to find a map that gives the n-th event of every range the same number.
+"""Finds a map that gives the n-th event of every range the same random number, whoever has made the generator.
 
 A fixed seed is right for numbers that all ranges must share, such as 100 variations of a scale factor. What tells the
-two apart is how much is drawn. So a call that has seeded a generator is made again for half of its events.
-Invariant: it is refused only if all its generators then start as they did before, and the last one ends elsewhere.
+two apart is how much is drawn. No seed is looked at: the function is called for two ranges that have no event in
+common, and each generator is then asked for the numbers that would have come next.
+Invariant: it is refused only if both calls have left a generator on one stream, at places that follow their events.
 """
 
-import functools
+import copy
+import gc
+import random
 import sys
-from collections.abc import Callable, Container
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
+from tess.generators import kind_of
 
-class Seedings:
-    """Those by default_rng, np.random.seed, Python's `random` and ROOT's TRandom3, which it watches from now on."""
+MOST = 8  # generators of one call that are followed
+_AHEAD, _ALIKE = 1 << 19, 64  # the numbers that are looked ahead, and the bytes of them that tell a place in a stream
+_FEW = 384  # events, whose draws are surely within that
 
-    def __init__(self, own: Container[str]) -> None:
-        self._own, self._packages = own, set[str]()
-        self.starts = 0  # a hash of the states in which the latest call's generators began
-        self.end: Callable[[], int] | None = None  # gives one of the state of the last
+_notes: list[Callable[[Callable[[], Any]], None]] = []  # of the call that is running
+_watched: set[object] = set()
 
-    def begin(self, shared: dict[str, Any]) -> None:
-        """`shared` has the generators of the packages that the call may use."""
-        self.starts, self.end = 0, None
-        for name in shared.keys() - self._packages:
-            self._packages.add(name)
-            if name == "random":
-                self._watch((random := sys.modules[name]).Random, "seed", lambda _, one: one.getstate())
-                vars(random)["seed"] = shared[name].seed
-            elif name == "numpy.random":
-                numpy, one = sys.modules[name], shared[name]
-                self._watch(numpy._generator, "PCG64", lambda made, _: made.state["state"]["state"])
-                self._watch(numpy, "seed", functools.partial(_twister, one))
-            elif name == "ROOT.gRandom":
-                root = sys.modules["ROOT"]
-                for place in ((root.TRandom3, "__init__"), (root.TRandom3, "SetSeed"), (root.TRandom, "SetSeed")):
-                    self._watch(*place, lambda _, one: one.GetSeed())  # which is a word of the present state
 
-    def _watch(self, holder: object, name: str, state: Callable[[Any, Any], object]) -> None:
-        """`state` gets what the function returned, and its first argument."""
+def _after(holder: Any, name: str, generator: Callable[..., Any]) -> None:
+    """Note each call of a function, from whose arguments `generator` finds the one that it concerns."""
+    if (holder, name) not in _watched:
+        _watched.add((holder, name))
         real = getattr(holder, name)
 
-        def seeding(*arguments: Any, **options: Any) -> Any:
-            made, caller = real(*arguments, **options), sys._getframe(1)
-            if caller.f_globals.get("__name__") == "random" and caller.f_back:  # as Random(1) is made
-                caller = caller.f_back
-            if caller.f_globals.get("__name__") in self._own:
-                self.end = lambda: hash(state(made, arguments and arguments[0]))
-                self.starts = hash((self.starts, self.end()))
-            return made
+        def noting(*arguments: Any, **options: Any) -> Any:
+            answer = real(*arguments, **options)
+            if _notes and sys._getframe(1).f_globals.get("__name__") != "tess.chunk":  # whose stream is its own
+                _notes[-1](lambda: generator(*arguments))
+            return answer
 
-        setattr(holder, name, seeding)
+        setattr(holder, name, noting)
 
 
-def _twister(one: Any, *_: object) -> object:
-    return one.state["state"]["key"].tobytes(), one.state["state"]["pos"]
+def _unborn() -> Any:
+    """Return the one of numpy's that waits for its lock. Their classes are compiled, so only that shows a birth."""
+    base = sys.modules["numpy.random"].BitGenerator
+    young_first = (one for age in range(3) for one in gc.get_objects(age))
+    return next((one for one in young_first if issubclass(type(one), base) and one.lock is None), None)
+
+
+def _watch_class(kind: Any, *_name: object) -> None:
+    if kind_of(kind):
+        _after(kind, "__init__", lambda one, *_: one)
+        for heir in type.__subclasses__(kind):
+            if hasattr(heir, "__cpp_name__"):
+                _watch_class(heir)
+
+
+@contextmanager
+def noting_births(uses_root: bool) -> Iterator[list[Any]]:
+    """Yield a list of the generators that are made meanwhile. Past the first few it has None for each."""
+    _after(random.Random, "__init__", lambda one, *_: one)
+    module = sys.modules.get("numpy.random.bit_generator")
+    for name in {"Lock", "RLock"}.intersection(dir(module)):
+        _after(module, name, _unborn)
+    if uses_root and "ROOT" not in _watched:
+        _watched.add("ROOT")
+        _watch_class(sys.modules["ROOT"].TRandom)
+        sys.modules["cppyy"].py.add_pythonization(_watch_class)  # for the classes that have yet to be used
+    born: list[Any] = []
+    _notes.append(lambda find: born.append(find() if len(born) < MOST else None))
+    try:
+        yield born
+    finally:
+        _notes.pop()
+
+
+def ahead(one: Any) -> bytes:
+    """Return the numbers that a generator would give next."""
+    if (package := kind_of(type(one))) == "random":
+        (twin := random.Random()).setstate(random.Random.getstate(one))
+        return twin.randbytes(4 * _AHEAD)
+    if package == "ROOT":  # one that outlives a call is seeded again before the next
+        one.RndmArray(_AHEAD, numbers := sys.modules["numpy"].empty(_AHEAD))
+        return bytes(numbers)
+    return bytes(copy.deepcopy(one).random_raw(_AHEAD)) if hasattr(one, "random_raw") else b""
+
+
+def share_a_stream(left_by: Callable[[int, int], list[bytes]], first: int, last: int) -> bool | None:
+    """`left_by` calls the function for some entries, and has what lies ahead of each generator that it has used.
+
+    Return None if these entries cannot tell, as when only rare events draw numbers.
+    """
+    for end in sorted({min(first + _FEW, last), last}):
+        middle = first + 2 * (end - first) // 3
+        early, late = left_by(first, middle), left_by(middle, end)
+        pairs = list(zip(early, late, strict=False))
+        related = [i for i, (a, b) in enumerate(pairs) if a and b and (a[:_ALIKE] in b or b[:_ALIKE] in a)]
+        if moved := [i for i in related if early[i] != late[i]]:
+            # A stream that is advanced to the range's own place is left where the range ends, wherever that begins.
+            both, sooner = left_by(first, end), left_by(first, (first + middle) // 2)
+            if any(both[i : i + 1] not in ([], [late[i]]) or sooner[i : i + 1] == [early[i]] for i in moved):
+                return True
+        if pairs and not related and len(early) == len(late):
+            return False
+    return None

@@ -198,11 +198,16 @@ class _Mapper:
                 part = self._watch(events, start, evidence)
             else:
                 part = self._guard.call(functools.partial(self._part, events, start, self._keep))
-            if first < last or self._guard.has_seeded:  # the function may use the object again
+            has_seeded = self._guard.has_seeded and len(events) > 1
+            self._guard.check_state(
+                part.value,
+                functools.partial(self._again, start, first),
+                functools.partial(self._again, start, start),
+            )
+            if first < last or has_seeded:  # the function may use the object again
                 part = part._replace(value=results.Reader(results.dumps(part.value), self._got.classes).load())
-            if self._guard.has_seeded and len(events) > 1:
-                middle = start + len(events) // 2
-                self._guard.check_seeds(functools.partial(self._part, self._reader.read(middle, first), middle))
+            if has_seeded:
+                self._guard.check_seeds(self._again, start, first)
             yield part
 
     def _chunk(self, first: int, count: int) -> chunk.Chunk:
@@ -210,6 +215,9 @@ class _Mapper:
 
     def _part(self, events: Any, first: int, keep: Callable[[Any], object] = id) -> joins.Part:
         return self._work.part(parcel.Given(events, self._chunk(first, len(events))), self._got.own, keep)
+
+    def _again(self, first: int, last: int) -> Any:
+        return self._part(self._reader.read(first, last), first).value
 
     def _watch(self, events: Any, first: int, evidence: Evidence) -> joins.Part:
         """Make a call, and send it home if its range is far longer than any before, or shows something new."""
@@ -232,11 +240,6 @@ class _Mapper:
                 where = f"entries {first} to {first + count} of {unquote(self._step.url.rpartition('/')[2])}"
                 about = results.dumps(part.value), reached, probes, seconds, witness.machine(), ways
                 evidence.add(Evidence(witnesses=[Witness(where, count, given, *about)]))
-        self._guard.check_state(
-            part.value,
-            lambda: self._part(self._reader.read(first, first + count), first).value,
-            lambda: self._part(self._reader.read(first, first), first).value,
-        )
         return part
 
 
