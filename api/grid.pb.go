@@ -472,7 +472,8 @@ func (*GetPathKeyRequest) Descriptor() ([]byte, []int) {
 type PathKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	Upgraded      bool                   `protobuf:"varint,5010,opt,name=upgraded,proto3" json:"upgraded,omitempty"` // no matchmaker is of release 0.8. Clients make this call anyway, to learn the grid's age.
+	Upgraded      bool                   `protobuf:"varint,5010,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                                // no matchmaker is of release 0.8. Clients make this call anyway, to learn the grid's age.
+	KeepsVerdicts bool                   `protobuf:"varint,1300,opt,name=keeps_verdicts,json=keepsVerdicts,proto3" json:"keeps_verdicts,omitempty"` // none is of release 0.9
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +518,13 @@ func (x *PathKey) GetSecret() []byte {
 func (x *PathKey) GetUpgraded() bool {
 	if x != nil {
 		return x.Upgraded
+	}
+	return false
+}
+
+func (x *PathKey) GetKeepsVerdicts() bool {
+	if x != nil {
+		return x.KeepsVerdicts
 	}
 	return false
 }
@@ -3789,10 +3797,12 @@ const file_api_grid_proto_rawDesc = "" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x17\n" +
 	"\aby_site\x18\x06 \x01(\bR\x06bySite\"\x13\n" +
-	"\x11GetPathKeyRequest\">\n" +
+	"\x11GetPathKeyRequest\"f\n" +
 	"\aPathKey\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1b\n" +
-	"\bupgraded\x18\x92' \x01(\bR\bupgraded\"\xbd\x04\n" +
+	"\bupgraded\x18\x92' \x01(\bR\bupgraded\x12&\n" +
+	"\x0ekeeps_verdicts\x18\x94\n" +
+	" \x01(\bR\rkeepsVerdicts\"\xbd\x04\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +

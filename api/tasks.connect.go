@@ -67,6 +67,8 @@ const (
 	TasksWhyProcedure = "/tess.v1.Tasks/Why"
 	// TasksControlProcedure is the fully-qualified name of the Tasks's Control RPC.
 	TasksControlProcedure = "/tess.v1.Tasks/Control"
+	// TasksJudgeProcedure is the fully-qualified name of the Tasks's Judge RPC.
+	TasksJudgeProcedure = "/tess.v1.Tasks/Judge"
 	// AccountsUsageProcedure is the fully-qualified name of the Accounts's Usage RPC.
 	AccountsUsageProcedure = "/tess.v1.Accounts/Usage"
 	// AccountsVisitsProcedure is the fully-qualified name of the Accounts's Visits RPC.
@@ -126,6 +128,8 @@ type TasksClient interface {
 	Show(context.Context, *ShowRequest) (*ShowResponse, error)
 	Why(context.Context, *WhyRequest) (*WhyResponse, error)
 	Control(context.Context, *ControlRequest) (*ControlResponse, error)
+	// Judge gives the verdict on a task that needs one, once its jobs have ended. The first stands, unless it is waived.
+	Judge(context.Context, *Verdict) (*TaskStatus, error)
 }
 
 // NewTasksClient constructs a client for the tess.v1.Tasks service. By default, it uses the Connect
@@ -217,6 +221,12 @@ func NewTasksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(tasksMethods.ByName("Control")),
 			connect.WithClientOptions(opts...),
 		),
+		judge: connect.NewClient[Verdict, TaskStatus](
+			httpClient,
+			baseURL+TasksJudgeProcedure,
+			connect.WithSchema(tasksMethods.ByName("Judge")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -235,6 +245,7 @@ type tasksClient struct {
 	show      *connect.Client[ShowRequest, ShowResponse]
 	why       *connect.Client[WhyRequest, WhyResponse]
 	control   *connect.Client[ControlRequest, ControlResponse]
+	judge     *connect.Client[Verdict, TaskStatus]
 }
 
 // Reserve calls tess.v1.Tasks.Reserve.
@@ -354,6 +365,15 @@ func (c *tasksClient) Control(ctx context.Context, req *ControlRequest) (*Contro
 	return nil, err
 }
 
+// Judge calls tess.v1.Tasks.Judge.
+func (c *tasksClient) Judge(ctx context.Context, req *Verdict) (*TaskStatus, error) {
+	response, err := c.judge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TasksHandler is an implementation of the tess.v1.Tasks service.
 type TasksHandler interface {
 	// Reserve logs a name under which the caller may upload one object.
@@ -377,6 +397,8 @@ type TasksHandler interface {
 	Show(context.Context, *ShowRequest) (*ShowResponse, error)
 	Why(context.Context, *WhyRequest) (*WhyResponse, error)
 	Control(context.Context, *ControlRequest) (*ControlResponse, error)
+	// Judge gives the verdict on a task that needs one, once its jobs have ended. The first stands, unless it is waived.
+	Judge(context.Context, *Verdict) (*TaskStatus, error)
 }
 
 // NewTasksHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -464,6 +486,12 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(tasksMethods.ByName("Control")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tasksJudgeHandler := connect.NewUnaryHandlerSimple(
+		TasksJudgeProcedure,
+		svc.Judge,
+		connect.WithSchema(tasksMethods.ByName("Judge")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Tasks/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TasksReserveProcedure:
@@ -492,6 +520,8 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 			tasksWhyHandler.ServeHTTP(w, r)
 		case TasksControlProcedure:
 			tasksControlHandler.ServeHTTP(w, r)
+		case TasksJudgeProcedure:
+			tasksJudgeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -551,6 +581,10 @@ func (UnimplementedTasksHandler) Why(context.Context, *WhyRequest) (*WhyResponse
 
 func (UnimplementedTasksHandler) Control(context.Context, *ControlRequest) (*ControlResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Control is not implemented"))
+}
+
+func (UnimplementedTasksHandler) Judge(context.Context, *Verdict) (*TaskStatus, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Judge is not implemented"))
 }
 
 // AccountsClient is a client for the tess.v1.Accounts service.

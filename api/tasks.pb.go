@@ -53,10 +53,11 @@ type TaskSpec struct {
 	FinalExit         uint32                 `protobuf:"varint,986,opt,name=final_exit,json=finalExit,proto3" json:"final_exit,omitempty"`                           // a job whose program exits with this code fails, instead of trying again; 0 is none
 	Priority          int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                            // among its user's tasks, highest first, as it was submitted
 	Keeping           *Keeping               `protobuf:"bytes,270,opt,name=keeping,proto3" json:"keeping,omitempty"`
-	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                  // steps that committed jobs have run are not run again
-	NoJobNumber       bool                   `protobuf:"varint,930,opt,name=no_job_number,json=noJobNumber,proto3" json:"no_job_number,omitempty"` // with reuse: programs are not told their job's number, so a step may be reused in a job of another
-	With              []*SecondInput         `protobuf:"bytes,300,rep,name=with,proto3" json:"with,omitempty"`                                     // every step gets all their files
-	Friends           []*SecondInput         `protobuf:"bytes,301,rep,name=friends,proto3" json:"friends,omitempty"`                               // a step gets the file of each that pairs with its input
+	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                    // steps that committed jobs have run are not run again
+	NoJobNumber       bool                   `protobuf:"varint,930,opt,name=no_job_number,json=noJobNumber,proto3" json:"no_job_number,omitempty"`   // with reuse: programs are not told their job's number, so a step may be reused in a job of another
+	NeedsVerdict      bool                   `protobuf:"varint,1300,opt,name=needs_verdict,json=needsVerdict,proto3" json:"needs_verdict,omitempty"` // it is not done, and nothing takes its outputs, until its owner has passed them with Judge
+	With              []*SecondInput         `protobuf:"bytes,300,rep,name=with,proto3" json:"with,omitempty"`                                       // every step gets all their files
+	Friends           []*SecondInput         `protobuf:"bytes,301,rep,name=friends,proto3" json:"friends,omitempty"`                                 // a step gets the file of each that pairs with its input
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -283,6 +284,13 @@ func (x *TaskSpec) GetReuse() bool {
 func (x *TaskSpec) GetNoJobNumber() bool {
 	if x != nil {
 		return x.NoJobNumber
+	}
+	return false
+}
+
+func (x *TaskSpec) GetNeedsVerdict() bool {
+	if x != nil {
+		return x.NeedsVerdict
 	}
 	return false
 }
@@ -1530,6 +1538,7 @@ type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	WaitS         float64                `protobuf:"fixed64,2,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
+	ForVerdict    bool                   `protobuf:"varint,1300,opt,name=for_verdict,json=forVerdict,proto3" json:"for_verdict,omitempty"` // it also returns early when the task's verdict is due
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1578,6 +1587,98 @@ func (x *StatusRequest) GetWaitS() float64 {
 	return 0
 }
 
+func (x *StatusRequest) GetForVerdict() bool {
+	if x != nil {
+		return x.ForVerdict
+	}
+	return false
+}
+
+// Verdict says whether the outputs of a task may be used.
+type Verdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`                           // pending, due, lapsed, passed, refused or waived. To give "due" is to say that the judge is at work.
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`                         // why it is refused, or else what is left in doubt
+	Retries       uint32                 `protobuf:"varint,4,opt,name=retries,proto3" json:"retries,omitempty"`                      // it is of the outputs that the task has with so many
+	AtMs          int64                  `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                // when it was given
+	HoldsBack     bool                   `protobuf:"varint,6,opt,name=holds_back,json=holdsBack,proto3" json:"holds_back,omitempty"` // the task would be done but for it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_api_tasks_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Verdict) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Verdict) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Verdict) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Verdict) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
+}
+
+func (x *Verdict) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Verdict) GetHoldsBack() bool {
+	if x != nil {
+		return x.HoldsBack
+	}
+	return false
+}
+
 type TaskStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Task           uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -1605,6 +1706,7 @@ type TaskStatus struct {
 	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"` // left out of committed jobs, and once it is done, those of failed jobs too
 	Deliveries     []*DeliveryStatus      `protobuf:"bytes,270,rep,name=deliveries,proto3" json:"deliveries,omitempty"`                         // a retry has those of its first task
 	Expiry         *Expiry                `protobuf:"bytes,271,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Verdict        *Verdict               `protobuf:"bytes,1300,opt,name=verdict,proto3" json:"verdict,omitempty"` // if the task needs one
 	// The rest count finished steps of jobs that have yet to commit too. In a task of over 128 jobs they are estimated from some.
 	Progress      float64  `protobuf:"fixed64,150,opt,name=progress,proto3" json:"progress,omitempty"`                   // from 0 to 1, by steps, or with `entries` by the bytes that those stand for; 1 only when it is done
 	EtaS          *float64 `protobuf:"fixed64,151,opt,name=eta_s,json=etaS,proto3,oneof" json:"eta_s,omitempty"`         // until it is done, if it keeps the slots that it has; unset if nothing tells
@@ -1619,7 +1721,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1733,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1746,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{19}
+	return file_api_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -1822,6 +1924,13 @@ func (x *TaskStatus) GetExpiry() *Expiry {
 	return nil
 }
 
+func (x *TaskStatus) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 func (x *TaskStatus) GetProgress() float64 {
 	if x != nil {
 		return x.Progress
@@ -1887,7 +1996,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2008,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2021,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{20}
+	return file_api_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTasksRequest) GetAllUsers() bool {
@@ -1960,7 +2069,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2081,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2094,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{21}
+	return file_api_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListTasksResponse) GetTasks() []*TaskStatus {
@@ -2020,7 +2129,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2141,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2154,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{22}
+	return file_api_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JobsRequest) GetTask() uint64 {
@@ -2118,7 +2227,7 @@ type JobsResponse struct {
 
 func (x *JobsResponse) Reset() {
 	*x = JobsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2239,7 @@ func (x *JobsResponse) String() string {
 func (*JobsResponse) ProtoMessage() {}
 
 func (x *JobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2252,7 @@ func (x *JobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsResponse.ProtoReflect.Descriptor instead.
 func (*JobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+	return file_api_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JobsResponse) GetJobs() []*Job {
@@ -2216,7 +2325,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2337,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2350,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Job) GetJob() uint32 {
@@ -2398,7 +2507,7 @@ type BegunPiece struct {
 
 func (x *BegunPiece) Reset() {
 	*x = BegunPiece{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2519,7 @@ func (x *BegunPiece) String() string {
 func (*BegunPiece) ProtoMessage() {}
 
 func (x *BegunPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2532,7 @@ func (x *BegunPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BegunPiece.ProtoReflect.Descriptor instead.
 func (*BegunPiece) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BegunPiece) GetId() *AttemptID {
@@ -2487,7 +2596,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2608,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2621,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Attempt) GetId() *AttemptID {
@@ -2651,7 +2760,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2772,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2785,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShowRequest) GetTask() uint64 {
@@ -2707,7 +2816,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2828,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2841,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShowResponse) GetStatus() *TaskStatus {
@@ -2784,14 +2893,15 @@ type Lineage struct {
 	LeftOut       []*Omission            `protobuf:"bytes,2,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                // at most 10,000
 	MoreLeftOut   uint64                 `protobuf:"varint,3,opt,name=more_left_out,json=moreLeftOut,proto3" json:"more_left_out,omitempty"` // beyond those
 	EqualInputs   []*EqualInputs         `protobuf:"bytes,4,rep,name=equal_inputs,json=equalInputs,proto3" json:"equal_inputs,omitempty"`
-	Reads         []*Reads               `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"` // of as many tasks as there is room for. No answer has them.
+	Reads         []*Reads               `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`          // of as many tasks as there is room for. No answer has them.
+	Verdicts      []*Verdict             `protobuf:"bytes,1300,rep,name=verdicts,proto3" json:"verdicts,omitempty"` // those that are not a plain pass
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2913,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2926,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lineage) GetCode() []*Code {
@@ -2854,6 +2964,13 @@ func (x *Lineage) GetReads() []*Reads {
 	return nil
 }
 
+func (x *Lineage) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
 // Reads is what a task ran over, kept for when it has been removed.
 type Reads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2866,7 +2983,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2995,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3008,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reads) GetTask() uint64 {
@@ -2931,7 +3048,7 @@ type EqualInputs struct {
 
 func (x *EqualInputs) Reset() {
 	*x = EqualInputs{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3060,7 @@ func (x *EqualInputs) String() string {
 func (*EqualInputs) ProtoMessage() {}
 
 func (x *EqualInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3073,7 @@ func (x *EqualInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualInputs.ProtoReflect.Descriptor instead.
 func (*EqualInputs) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EqualInputs) GetTask() uint64 {
@@ -3029,7 +3146,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3158,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3171,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -3149,7 +3266,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3278,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3291,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -3229,7 +3346,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3358,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3371,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -3281,7 +3398,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3410,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3423,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -3344,7 +3461,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3473,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3486,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -3475,7 +3592,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3604,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3617,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -3544,7 +3661,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3673,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3686,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -3619,7 +3736,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3748,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3761,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -3695,7 +3812,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3824,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3837,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UsageRow) GetName() string {
@@ -3812,7 +3929,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3941,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3954,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -3878,7 +3995,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +4007,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +4020,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -3936,7 +4053,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4065,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4078,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Visit) GetUser() string {
@@ -4051,7 +4168,7 @@ type AddDatasetRequest struct {
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4180,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4193,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -4232,7 +4349,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4361,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4374,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Dataset) GetName() string {
@@ -4356,7 +4473,7 @@ type ShareDatasetRequest struct {
 
 func (x *ShareDatasetRequest) Reset() {
 	*x = ShareDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4485,7 @@ func (x *ShareDatasetRequest) String() string {
 func (*ShareDatasetRequest) ProtoMessage() {}
 
 func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4498,7 @@ func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShareDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShareDatasetRequest) GetName() string {
@@ -4421,7 +4538,7 @@ type WarmDatasetRequest struct {
 
 func (x *WarmDatasetRequest) Reset() {
 	*x = WarmDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4550,7 @@ func (x *WarmDatasetRequest) String() string {
 func (*WarmDatasetRequest) ProtoMessage() {}
 
 func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4563,7 @@ func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmDatasetRequest.ProtoReflect.Descriptor instead.
 func (*WarmDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WarmDatasetRequest) GetName() string {
@@ -4466,7 +4583,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4595,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4608,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -4517,7 +4634,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +4646,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +4659,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -4563,7 +4680,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4575,7 +4692,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4588,7 +4705,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -4622,7 +4739,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4751,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4764,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -4674,7 +4791,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4803,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4816,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -4726,7 +4843,7 @@ type ForgetFilesRequest struct {
 
 func (x *ForgetFilesRequest) Reset() {
 	*x = ForgetFilesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4855,7 @@ func (x *ForgetFilesRequest) String() string {
 func (*ForgetFilesRequest) ProtoMessage() {}
 
 func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4868,7 @@ func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
 func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ForgetFilesRequest) GetOrigin() string {
@@ -4777,7 +4894,7 @@ type ForgetFilesResponse struct {
 
 func (x *ForgetFilesResponse) Reset() {
 	*x = ForgetFilesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +4906,7 @@ func (x *ForgetFilesResponse) String() string {
 func (*ForgetFilesResponse) ProtoMessage() {}
 
 func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +4919,7 @@ func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
 func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ForgetFilesResponse) GetFiles() uint64 {
@@ -4820,7 +4937,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4832,7 +4949,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +4962,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 type ListDatasetsResponse struct {
@@ -4857,7 +4974,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +4986,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +4999,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -4904,7 +5021,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4916,7 +5033,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4929,7 +5046,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -4972,7 +5089,7 @@ type TreeCount struct {
 
 func (x *TreeCount) Reset() {
 	*x = TreeCount{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +5101,7 @@ func (x *TreeCount) String() string {
 func (*TreeCount) ProtoMessage() {}
 
 func (x *TreeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5114,7 @@ func (x *TreeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeCount.ProtoReflect.Descriptor instead.
 func (*TreeCount) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TreeCount) GetBytes() int64 {
@@ -5034,7 +5151,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5046,7 +5163,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5059,7 +5176,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShowDatasetResponse) GetTrees() *TreeCount {
@@ -5108,7 +5225,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5237,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5250,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -5167,7 +5284,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5296,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5309,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -5221,7 +5338,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5350,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5363,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -5286,7 +5403,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5415,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5428,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -5330,7 +5447,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5459,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5472,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{64}
+	return file_api_tasks_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -5374,7 +5491,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5503,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5516,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{65}
+	return file_api_tasks_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -5419,7 +5536,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5431,7 +5548,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5444,7 +5561,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{66}
+	return file_api_tasks_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -5471,7 +5588,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +5600,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +5613,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{67}
+	return file_api_tasks_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -5522,7 +5639,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[68]
+	mi := &file_api_tasks_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5651,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[68]
+	mi := &file_api_tasks_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5547,7 +5664,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{68}
+	return file_api_tasks_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DropCopiesResponse) GetHomes() map[string]string {
@@ -5567,7 +5684,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[69]
+	mi := &file_api_tasks_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5696,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[69]
+	mi := &file_api_tasks_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5592,7 +5709,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{69}
+	return file_api_tasks_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -5619,7 +5736,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[70]
+	mi := &file_api_tasks_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5631,7 +5748,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[70]
+	mi := &file_api_tasks_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5644,7 +5761,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{70}
+	return file_api_tasks_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -5665,7 +5782,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/hours.proto\x1a\x0fapi/pilot.proto\"\xd2\a\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/hours.proto\x1a\x0fapi/pilot.proto\"\xf8\a\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -5699,7 +5816,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bpriority\x18n \x01(\x11R\bpriority\x12+\n" +
 	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\x12\x15\n" +
 	"\x05reuse\x18\xb6\x02 \x01(\bR\x05reuse\x12#\n" +
-	"\rno_job_number\x18\xa2\a \x01(\bR\vnoJobNumber\x12)\n" +
+	"\rno_job_number\x18\xa2\a \x01(\bR\vnoJobNumber\x12$\n" +
+	"\rneeds_verdict\x18\x94\n" +
+	" \x01(\bR\fneedsVerdict\x12)\n" +
 	"\x04with\x18\xac\x02 \x03(\v2\x14.tess.v1.SecondInputR\x04with\x12/\n" +
 	"\afriends\x18\xad\x02 \x03(\v2\x14.tess.v1.SecondInputR\afriends\"\xd5\x01\n" +
 	"\vSecondInput\x12\x12\n" +
@@ -5825,10 +5944,21 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x10RehearseResponse\x12*\n" +
 	"\abinding\x18\x01 \x01(\v2\x10.tess.v1.BindingR\abinding\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x120\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"\\\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xb8\a\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\x12 \n" +
+	"\vfor_verdict\x18\x94\n" +
+	" \x01(\bR\n" +
+	"forVerdict\"\x99\x01\n" +
+	"\aVerdict\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\aretries\x18\x04 \x01(\rR\aretries\x12\x13\n" +
+	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x1d\n" +
+	"\n" +
+	"holds_back\x18\x06 \x01(\bR\tholdsBack\"\xe5\a\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -5858,7 +5988,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
 	"deliveries\x18\x8e\x02 \x03(\v2\x17.tess.v1.DeliveryStatusR\n" +
 	"deliveries\x12(\n" +
-	"\x06expiry\x18\x8f\x02 \x01(\v2\x0f.tess.v1.ExpiryR\x06expiry\x12\x1b\n" +
+	"\x06expiry\x18\x8f\x02 \x01(\v2\x0f.tess.v1.ExpiryR\x06expiry\x12+\n" +
+	"\averdict\x18\x94\n" +
+	" \x01(\v2\x10.tess.v1.VerdictR\averdict\x12\x1b\n" +
 	"\bprogress\x18\x96\x01 \x01(\x01R\bprogress\x12\x19\n" +
 	"\x05eta_s\x18\x97\x01 \x01(\x01H\x00R\x04etaS\x88\x01\x01\x12\x1e\n" +
 	"\n" +
@@ -5971,13 +6103,15 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12+\n" +
 	"\x11bundle_capability\x18\x04 \x01(\tR\x10bundleCapability\x12%\n" +
 	"\x06stores\x18\x05 \x03(\v2\r.tess.v1.NodeR\x06stores\x12*\n" +
-	"\alineage\x18( \x01(\v2\x10.tess.v1.LineageR\alineage\"\xdd\x01\n" +
+	"\alineage\x18( \x01(\v2\x10.tess.v1.LineageR\alineage\"\x8c\x02\n" +
 	"\aLineage\x12!\n" +
 	"\x04code\x18\x01 \x03(\v2\r.tess.v1.CodeR\x04code\x12,\n" +
 	"\bleft_out\x18\x02 \x03(\v2\x11.tess.v1.OmissionR\aleftOut\x12\"\n" +
 	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\x127\n" +
 	"\fequal_inputs\x18\x04 \x03(\v2\x14.tess.v1.EqualInputsR\vequalInputs\x12$\n" +
-	"\x05reads\x18\x05 \x03(\v2\x0e.tess.v1.ReadsR\x05reads\"G\n" +
+	"\x05reads\x18\x05 \x03(\v2\x0e.tess.v1.ReadsR\x05reads\x12-\n" +
+	"\bverdicts\x18\x94\n" +
+	" \x03(\v2\x10.tess.v1.VerdictR\bverdicts\"G\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05tasks\x18\x02 \x03(\x04R\x05tasks\x12\x14\n" +
@@ -6217,7 +6351,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"D\n" +
 	"\x12TombstonesResponse\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last2\xff\x05\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last2\xaf\x06\n" +
 	"\x05Tasks\x128\n" +
 	"\aReserve\x12\x17.tess.v1.ReserveRequest\x1a\x14.tess.v1.Reservation\x12B\n" +
 	"\tUnreserve\x12\x19.tess.v1.UnreserveRequest\x1a\x1a.tess.v1.UnreserveResponse\x129\n" +
@@ -6231,7 +6365,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bRehearse\x12\x18.tess.v1.RehearseRequest\x1a\x19.tess.v1.RehearseResponse\x123\n" +
 	"\x04Show\x12\x14.tess.v1.ShowRequest\x1a\x15.tess.v1.ShowResponse\x120\n" +
 	"\x03Why\x12\x13.tess.v1.WhyRequest\x1a\x14.tess.v1.WhyResponse\x12<\n" +
-	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2\xae\x01\n" +
+	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse\x12.\n" +
+	"\x05Judge\x12\x10.tess.v1.Verdict\x1a\x13.tess.v1.TaskStatus2\xae\x01\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
 	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse\x12/\n" +
@@ -6268,7 +6403,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*SecondInput)(nil),          // 1: tess.v1.SecondInput
@@ -6289,250 +6424,255 @@ var file_api_tasks_proto_goTypes = []any{
 	(*RehearseRequest)(nil),      // 16: tess.v1.RehearseRequest
 	(*RehearseResponse)(nil),     // 17: tess.v1.RehearseResponse
 	(*StatusRequest)(nil),        // 18: tess.v1.StatusRequest
-	(*TaskStatus)(nil),           // 19: tess.v1.TaskStatus
-	(*ListTasksRequest)(nil),     // 20: tess.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),    // 21: tess.v1.ListTasksResponse
-	(*JobsRequest)(nil),          // 22: tess.v1.JobsRequest
-	(*JobsResponse)(nil),         // 23: tess.v1.JobsResponse
-	(*Job)(nil),                  // 24: tess.v1.Job
-	(*BegunPiece)(nil),           // 25: tess.v1.BegunPiece
-	(*Attempt)(nil),              // 26: tess.v1.Attempt
-	(*ShowRequest)(nil),          // 27: tess.v1.ShowRequest
-	(*ShowResponse)(nil),         // 28: tess.v1.ShowResponse
-	(*Lineage)(nil),              // 29: tess.v1.Lineage
-	(*Reads)(nil),                // 30: tess.v1.Reads
-	(*EqualInputs)(nil),          // 31: tess.v1.EqualInputs
-	(*Code)(nil),                 // 32: tess.v1.Code
-	(*Omission)(nil),             // 33: tess.v1.Omission
-	(*WhyRequest)(nil),           // 34: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 35: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 36: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 37: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 38: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 39: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 40: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 41: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 42: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 43: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 44: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 45: tess.v1.Dataset
-	(*ShareDatasetRequest)(nil),  // 46: tess.v1.ShareDatasetRequest
-	(*WarmDatasetRequest)(nil),   // 47: tess.v1.WarmDatasetRequest
-	(*RemoveDatasetRequest)(nil), // 48: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 49: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 50: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 51: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 52: tess.v1.ListArchiveResponse
-	(*ForgetFilesRequest)(nil),   // 53: tess.v1.ForgetFilesRequest
-	(*ForgetFilesResponse)(nil),  // 54: tess.v1.ForgetFilesResponse
-	(*ListDatasetsRequest)(nil),  // 55: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 56: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 57: tess.v1.ShowDatasetRequest
-	(*TreeCount)(nil),            // 58: tess.v1.TreeCount
-	(*ShowDatasetResponse)(nil),  // 59: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 60: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 61: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 62: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 63: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 64: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 65: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 66: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 67: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 68: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 69: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 70: tess.v1.TombstonesResponse
-	nil,                          // 71: tess.v1.SecondInput.PairsEntry
-	nil,                          // 72: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 73: tess.v1.JobSpec.EnvEntry
-	nil,                          // 74: tess.v1.Upload.MentionsEntry
-	nil,                          // 75: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 76: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 77: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 78: tess.v1.JobsResponse.SaveCapabilitiesEntry
-	nil,                          // 79: tess.v1.Job.LabelsEntry
-	nil,                          // 80: tess.v1.Job.MetaEntry
-	nil,                          // 81: tess.v1.AddDatasetRequest.MetaEntry
-	nil,                          // 82: tess.v1.Dataset.MetaEntry
-	nil,                          // 83: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 84: tess.v1.SetHashRequest.StampsEntry
-	nil,                          // 85: tess.v1.DropCopiesResponse.HomesEntry
-	(*Program)(nil),              // 86: tess.v1.Program
-	(*Needs)(nil),                // 87: tess.v1.Needs
-	(*Keeping)(nil),              // 88: tess.v1.Keeping
-	(*Stored)(nil),               // 89: tess.v1.Stored
-	(*Manifest)(nil),             // 90: tess.v1.Manifest
-	(*Node)(nil),                 // 91: tess.v1.Node
-	(*Binding)(nil),              // 92: tess.v1.Binding
-	(*Directory)(nil),            // 93: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 94: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 95: tess.v1.Expiry
-	(*File)(nil),                 // 96: tess.v1.File
-	(*AttemptID)(nil),            // 97: tess.v1.AttemptID
-	(*Part)(nil),                 // 98: tess.v1.Part
-	(Outcome)(0),                 // 99: tess.v1.Outcome
-	(*Usage)(nil),                // 100: tess.v1.Usage
-	(Cause)(0),                   // 101: tess.v1.Cause
-	(*TaskHours)(nil),            // 102: tess.v1.TaskHours
-	(*Input)(nil),                // 103: tess.v1.Input
-	(*HoursRequest)(nil),         // 104: tess.v1.HoursRequest
-	(*Hours)(nil),                // 105: tess.v1.Hours
+	(*Verdict)(nil),              // 19: tess.v1.Verdict
+	(*TaskStatus)(nil),           // 20: tess.v1.TaskStatus
+	(*ListTasksRequest)(nil),     // 21: tess.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),    // 22: tess.v1.ListTasksResponse
+	(*JobsRequest)(nil),          // 23: tess.v1.JobsRequest
+	(*JobsResponse)(nil),         // 24: tess.v1.JobsResponse
+	(*Job)(nil),                  // 25: tess.v1.Job
+	(*BegunPiece)(nil),           // 26: tess.v1.BegunPiece
+	(*Attempt)(nil),              // 27: tess.v1.Attempt
+	(*ShowRequest)(nil),          // 28: tess.v1.ShowRequest
+	(*ShowResponse)(nil),         // 29: tess.v1.ShowResponse
+	(*Lineage)(nil),              // 30: tess.v1.Lineage
+	(*Reads)(nil),                // 31: tess.v1.Reads
+	(*EqualInputs)(nil),          // 32: tess.v1.EqualInputs
+	(*Code)(nil),                 // 33: tess.v1.Code
+	(*Omission)(nil),             // 34: tess.v1.Omission
+	(*WhyRequest)(nil),           // 35: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 36: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 37: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 38: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 39: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 40: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 41: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 42: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 43: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 44: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 45: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 46: tess.v1.Dataset
+	(*ShareDatasetRequest)(nil),  // 47: tess.v1.ShareDatasetRequest
+	(*WarmDatasetRequest)(nil),   // 48: tess.v1.WarmDatasetRequest
+	(*RemoveDatasetRequest)(nil), // 49: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 50: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 51: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 52: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 53: tess.v1.ListArchiveResponse
+	(*ForgetFilesRequest)(nil),   // 54: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 55: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 56: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 57: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 58: tess.v1.ShowDatasetRequest
+	(*TreeCount)(nil),            // 59: tess.v1.TreeCount
+	(*ShowDatasetResponse)(nil),  // 60: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 61: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 62: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 63: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 64: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 65: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 66: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 67: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 68: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 69: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 70: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 71: tess.v1.TombstonesResponse
+	nil,                          // 72: tess.v1.SecondInput.PairsEntry
+	nil,                          // 73: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 74: tess.v1.JobSpec.EnvEntry
+	nil,                          // 75: tess.v1.Upload.MentionsEntry
+	nil,                          // 76: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 77: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 78: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 79: tess.v1.JobsResponse.SaveCapabilitiesEntry
+	nil,                          // 80: tess.v1.Job.LabelsEntry
+	nil,                          // 81: tess.v1.Job.MetaEntry
+	nil,                          // 82: tess.v1.AddDatasetRequest.MetaEntry
+	nil,                          // 83: tess.v1.Dataset.MetaEntry
+	nil,                          // 84: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 85: tess.v1.SetHashRequest.StampsEntry
+	nil,                          // 86: tess.v1.DropCopiesResponse.HomesEntry
+	(*Program)(nil),              // 87: tess.v1.Program
+	(*Needs)(nil),                // 88: tess.v1.Needs
+	(*Keeping)(nil),              // 89: tess.v1.Keeping
+	(*Stored)(nil),               // 90: tess.v1.Stored
+	(*Manifest)(nil),             // 91: tess.v1.Manifest
+	(*Node)(nil),                 // 92: tess.v1.Node
+	(*Binding)(nil),              // 93: tess.v1.Binding
+	(*Directory)(nil),            // 94: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 95: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 96: tess.v1.Expiry
+	(*File)(nil),                 // 97: tess.v1.File
+	(*AttemptID)(nil),            // 98: tess.v1.AttemptID
+	(*Part)(nil),                 // 99: tess.v1.Part
+	(Outcome)(0),                 // 100: tess.v1.Outcome
+	(*Usage)(nil),                // 101: tess.v1.Usage
+	(Cause)(0),                   // 102: tess.v1.Cause
+	(*TaskHours)(nil),            // 103: tess.v1.TaskHours
+	(*Input)(nil),                // 104: tess.v1.Input
+	(*HoursRequest)(nil),         // 105: tess.v1.HoursRequest
+	(*Hours)(nil),                // 106: tess.v1.Hours
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	86,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	87,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	87,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	88,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	3,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	4,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	2,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	4,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	88,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	89,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
 	1,   // 7: tess.v1.TaskSpec.with:type_name -> tess.v1.SecondInput
 	1,   // 8: tess.v1.TaskSpec.friends:type_name -> tess.v1.SecondInput
-	71,  // 9: tess.v1.SecondInput.pairs:type_name -> tess.v1.SecondInput.PairsEntry
-	87,  // 10: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	72,  // 11: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	73,  // 12: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	89,  // 13: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	90,  // 14: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	74,  // 15: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
-	91,  // 16: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	72,  // 9: tess.v1.SecondInput.pairs:type_name -> tess.v1.SecondInput.PairsEntry
+	88,  // 10: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	73,  // 11: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	74,  // 12: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	90,  // 13: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	91,  // 14: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	75,  // 15: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
+	92,  // 16: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,   // 17: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,   // 18: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	15,  // 19: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	12,  // 20: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
 	0,   // 21: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	75,  // 22: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	92,  // 23: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	76,  // 22: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	93,  // 23: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
 	12,  // 24: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
-	87,  // 25: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	88,  // 25: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	4,   // 26: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	4,   // 27: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	76,  // 28: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	88,  // 29: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	92,  // 30: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	93,  // 31: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	94,  // 32: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	95,  // 33: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
-	19,  // 34: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	24,  // 35: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	91,  // 36: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	77,  // 37: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	78,  // 38: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
-	91,  // 39: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
-	26,  // 40: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	79,  // 41: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	33,  // 42: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	80,  // 43: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
-	25,  // 44: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	87,  // 45: tess.v1.Job.needs:type_name -> tess.v1.Needs
-	96,  // 46: tess.v1.Job.input_files:type_name -> tess.v1.File
-	97,  // 47: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	98,  // 48: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	97,  // 49: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	99,  // 50: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	100, // 51: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	89,  // 52: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	101, // 53: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	19,  // 54: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,   // 55: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	4,   // 56: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	91,  // 57: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	29,  // 58: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	32,  // 59: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	33,  // 60: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	31,  // 61: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	30,  // 62: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
-	102, // 63: tess.v1.WhyResponse.hours:type_name -> tess.v1.TaskHours
-	87,  // 64: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	4,   // 65: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	40,  // 66: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	43,  // 67: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	97,  // 68: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	40,  // 69: tess.v1.Visit.spent:type_name -> tess.v1.UsageRow
-	96,  // 70: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 71: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	96,  // 72: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	81,  // 73: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	82,  // 74: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	96,  // 75: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	96,  // 76: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	96,  // 77: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	45,  // 78: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	58,  // 79: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
-	45,  // 80: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	83,  // 81: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	96,  // 82: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	103, // 83: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	93,  // 84: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	84,  // 85: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	97,  // 86: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	97,  // 87: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	67,  // 88: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	85,  // 89: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 90: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 91: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 92: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 93: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 94: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 95: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 96: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 97: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 98: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 99: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 100: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	34,  // 101: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	36,  // 102: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	38,  // 103: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	41,  // 104: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	104, // 105: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
-	44,  // 106: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	48,  // 107: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	46,  // 108: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	51,  // 109: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	49,  // 110: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	53,  // 111: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	55,  // 112: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	57,  // 113: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	47,  // 114: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	60,  // 115: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	62,  // 116: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	69,  // 117: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	66,  // 118: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	64,  // 119: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 120: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 121: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 122: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 123: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 124: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 125: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 126: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 127: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 128: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 129: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 130: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	35,  // 131: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	37,  // 132: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	39,  // 133: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	42,  // 134: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	105, // 135: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
-	45,  // 136: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	45,  // 137: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	56,  // 138: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	52,  // 139: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	50,  // 140: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	54,  // 141: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	56,  // 142: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	59,  // 143: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	45,  // 144: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	61,  // 145: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	63,  // 146: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	70,  // 147: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	68,  // 148: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	65,  // 149: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	120, // [120:150] is the sub-list for method output_type
-	90,  // [90:120] is the sub-list for method input_type
-	90,  // [90:90] is the sub-list for extension type_name
-	90,  // [90:90] is the sub-list for extension extendee
-	0,   // [0:90] is the sub-list for field type_name
+	77,  // 28: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	89,  // 29: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	93,  // 30: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	94,  // 31: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	95,  // 32: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	96,  // 33: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	19,  // 34: tess.v1.TaskStatus.verdict:type_name -> tess.v1.Verdict
+	20,  // 35: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	25,  // 36: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	92,  // 37: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	78,  // 38: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	79,  // 39: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
+	92,  // 40: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	27,  // 41: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	80,  // 42: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	34,  // 43: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	81,  // 44: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
+	26,  // 45: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
+	88,  // 46: tess.v1.Job.needs:type_name -> tess.v1.Needs
+	97,  // 47: tess.v1.Job.input_files:type_name -> tess.v1.File
+	98,  // 48: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	99,  // 49: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	98,  // 50: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	100, // 51: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	101, // 52: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	90,  // 53: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	102, // 54: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	20,  // 55: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,   // 56: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	4,   // 57: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	92,  // 58: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	30,  // 59: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	33,  // 60: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	34,  // 61: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	32,  // 62: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	31,  // 63: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
+	19,  // 64: tess.v1.Lineage.verdicts:type_name -> tess.v1.Verdict
+	103, // 65: tess.v1.WhyResponse.hours:type_name -> tess.v1.TaskHours
+	88,  // 66: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 67: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	41,  // 68: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	44,  // 69: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	98,  // 70: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	41,  // 71: tess.v1.Visit.spent:type_name -> tess.v1.UsageRow
+	97,  // 72: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 73: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	97,  // 74: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	82,  // 75: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	83,  // 76: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	97,  // 77: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	97,  // 78: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	97,  // 79: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	46,  // 80: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	59,  // 81: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
+	46,  // 82: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	84,  // 83: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	97,  // 84: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	104, // 85: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	94,  // 86: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	85,  // 87: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	98,  // 88: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	98,  // 89: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	68,  // 90: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	86,  // 91: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 92: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 93: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 94: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 95: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 96: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 97: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 98: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	21,  // 99: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	23,  // 100: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 101: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	28,  // 102: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	35,  // 103: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	37,  // 104: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	19,  // 105: tess.v1.Tasks.Judge:input_type -> tess.v1.Verdict
+	39,  // 106: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	42,  // 107: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	105, // 108: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
+	45,  // 109: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	49,  // 110: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	47,  // 111: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	52,  // 112: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	50,  // 113: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	54,  // 114: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	56,  // 115: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	58,  // 116: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	48,  // 117: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	61,  // 118: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	63,  // 119: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	70,  // 120: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	67,  // 121: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	65,  // 122: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 123: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 124: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 125: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 126: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 127: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 128: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	20,  // 129: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	22,  // 130: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	24,  // 131: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 132: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	29,  // 133: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	36,  // 134: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	38,  // 135: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	20,  // 136: tess.v1.Tasks.Judge:output_type -> tess.v1.TaskStatus
+	40,  // 137: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	43,  // 138: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	106, // 139: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
+	46,  // 140: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	46,  // 141: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	57,  // 142: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	53,  // 143: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	51,  // 144: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	55,  // 145: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	57,  // 146: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	60,  // 147: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	46,  // 148: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	62,  // 149: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	64,  // 150: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	71,  // 151: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	69,  // 152: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	66,  // 153: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	123, // [123:154] is the sub-list for method output_type
+	92,  // [92:123] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -6546,18 +6686,18 @@ func file_api_tasks_proto_init() {
 	file_api_hours_proto_init()
 	file_api_pilot_proto_init()
 	file_api_tasks_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   86,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -20,6 +20,8 @@ type chainOptions struct {
 	SkipFailed string `yaml:"skip-failed"`
 	HardTime   bool   `yaml:"hard-time"`
 	FinalExit  uint32 `yaml:"final-exit"`
+
+	NeedsVerdict bool `yaml:"needs-verdict"`
 }
 
 func (o *chainOptions) addFlags(f *pflag.FlagSet) {
@@ -30,6 +32,8 @@ func (o *chainOptions) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.SkipFailed, "skip-failed", "", "be done without up to `N` steps that fail for good, or a share such as 1%, rounded down; a file that is left out whole is one step; manifests list them (default 0)")
 	f.BoolVar(&o.HardTime, "hard-time", false, "fail a job that runs out of --time, instead of trying again with twice as much")
 	f.Uint32Var(&o.FinalExit, "final-exit", 0, "fail a job whose program exits with this `CODE`, instead of trying again")
+	f.BoolVar(&o.NeedsVerdict, "needs-verdict", false, "for the Python package: the task is not done until tess judge has passed it")
+	_ = f.MarkHidden("needs-verdict") // which has just been defined
 }
 
 func (o *chainOptions) applyChain(spec *api.TaskSpec) error {
@@ -38,6 +42,7 @@ func (o *chainOptions) applyChain(spec *api.TaskSpec) error {
 	spec.InputTasks, inputErr = taskNumbers("input-task", o.InputTask)
 	spec.SkipFailed, spec.SkipFailedPercent, skipErr = parseAllowance(o.SkipFailed)
 	spec.Glob, spec.Gather, spec.HardTime, spec.FinalExit = o.Glob, o.Gather, o.HardTime, o.FinalExit
+	spec.NeedsVerdict = o.NeedsVerdict
 	return errors.Join(afterErr, inputErr, skipErr)
 }
 

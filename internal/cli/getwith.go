@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"path"
 	"path/filepath"
@@ -13,14 +12,11 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/data/cacheclient"
-	"example.org/tess/internal/syntax/units"
 )
 
 // newGetWithCommand serves the Python package, which repeats some of a task's ranges at home.
 func newGetWithCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "get-with TASK DIR", Short: "Fetch the files of a task's --with into DIR/NAME/", Args: wantArgs(2, 2), Hidden: true}
-	var most units.Size
-	cmd.Flags().Var(&most, "most", "refuse if they have more than this `SIZE` (default no limit)")
 	return onGrid(cmd, func(c *client.Client, args []string) error {
 		tasks, err := taskNumbers("task", args[:1])
 		if err != nil {
@@ -29,13 +25,6 @@ func newGetWithCommand() *cobra.Command {
 		job, err := c.Tasks.Rehearse(cmd.Context(), &api.RehearseRequest{Task: tasks[0]})
 		if err != nil {
 			return err
-		}
-		var size units.Size
-		for _, in := range job.GetBinding().Common() {
-			size += units.Size(in.GetFile().GetSize())
-		}
-		if most > 0 && size > most {
-			return fmt.Errorf("they have %s, which is more than %s", size.Human(), most.Human())
 		}
 		caches := cacheclient.New(c.Dialer(), job.GetRegion(), job.GetDirectory)
 		defer caches.Close()

@@ -67,7 +67,7 @@ func waitSince(cmd *cobra.Command, c *client.Client, task uint64, since time.Tim
 	case errors.Is(err, client.ErrIncomplete):
 		why, _ := c.WithPatience(0).Tasks.Why(ctx, &api.WhyRequest{Task: task})
 		for i, line := range why.GetLines() {
-			if i > 0 { // the first repeats the counts
+			if i > 0 && line != status.GetReason() { // the first repeats the counts
 				err = fmt.Errorf("%w\n  %s", err, printable(line))
 			}
 		}
@@ -88,6 +88,7 @@ func waitSince(cmd *cobra.Command, c *client.Client, task uint64, since time.Tim
 
 func noteLeftOut(cmd *cobra.Command, lineage *api.Lineage) {
 	const few = 10
+	noteDoubts(cmd, lineage)
 	left := lineage.GetLeftOut()
 	if len(left) == 0 {
 		return

@@ -47,7 +47,7 @@ type Manifest struct {
 	Jobs    []Job    `json:"jobs"`            // those that were fetched, each into the folder of its number
 	Missing []Job    `json:"missing"`         // those that have no result
 	ManifestLineage
-	Complete bool `json:"complete"` // no log is cut, and nothing is missing or left out, here or earlier in the task's chain
+	Complete bool `json:"complete"` // no log is cut, and nothing is missing, left out or held back by a verdict, here or earlier in the task's chain
 }
 
 // ManifestLineage says what the outputs come from, and what they leave out.
@@ -56,6 +56,7 @@ type ManifestLineage struct {
 	LeftOut     []*api.Omission `json:"left_out"`          // by a trial, a sample or --skip-failed
 	Sampled     bool            `json:"sampled,omitempty"` // this task or one before it ran only a sample, whose share is in LeftOut
 	MoreLeftOut uint64          `json:"more_left_out,omitempty"`
+	Unchecked   []string        `json:"unchecked,omitempty"` // what is in doubt about this task's result, or an earlier one's
 }
 
 // Job says what one job covers.
@@ -209,9 +210,11 @@ func (m *Writer) Finish(lineage *api.Lineage) error {
 	}
 	fields, err := json.Marshal(ManifestLineage{
 		Code: append([]*api.Code{}, lineage.GetCode()...), LeftOut: append([]*api.Omission{}, lineage.GetLeftOut()...), MoreLeftOut: lineage.GetMoreLeftOut(),
-		Sampled: slices.ContainsFunc(lineage.GetLeftOut(), func(o *api.Omission) bool { return o.GetSample() > 0 }),
+		Unchecked: lineage.Doubts(),
+		Sampled:   slices.ContainsFunc(lineage.GetLeftOut(), func(o *api.Omission) bool { return o.GetSample() > 0 }),
 	})
-	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && !m.cut && lineage.Omissions() == 0)
+	passed := !slices.ContainsFunc(lineage.GetVerdicts(), func(v *api.Verdict) bool { return !v.Allows() })
+	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && !m.cut && lineage.Omissions() == 0 && passed)
 	return errors.Join(err, m.text.Flush())
 }
 

@@ -154,6 +154,10 @@ func (f *flow) read(r pebble.Reader) error {
 	f.sole.Store(asked.GetDropCopies() && asked.To() == f.To())
 	f.user, f.ended, f.advance.Retries = s.GetUser(), queue.HasEnded(s), uint32(len(chain)-1)
 	switch left := int(s.GetCommitted()) - int(all[i].GetJobs()) - len(f.taken); {
+	case !s.GetVerdict().Allows():
+		if f.ended && len(f.taken) == f.refused { // a verdict that allows it opens it again
+			f.alone(func() error { return lasting(s.GetVerdict().Describe()) }, nil)
+		}
 	case s.GetCommitted() > 0 && (!all[i].GetClaimed() || cmp.Or(all[i].GetUrl(), f.url) != f.url):
 		f.alone(f.claim, func() { f.advance.Claimed = true })
 	case all[i].GetClaimed() && all[i].GetUrl() == "" && f.url != "": // release 0.7 has begun it

@@ -168,7 +168,7 @@ func (all *Statuses) addDeliveries(s *api.TaskStatus, p *Progress) error {
 			status.State, status.Removed, status.Reason = api.DeliveryStopped, removed, fmt.Sprintf("the folder lacks %d whose outputs had been removed", removed)
 		case d.GetClosed():
 			status.State = api.DeliveryDone
-		case d.GetJobs() < s.GetCommitted() || HasEnded(s):
+		case d.GetJobs() < s.GetCommitted() && s.GetVerdict().Allows() || HasEnded(s):
 			status.State = api.DeliveryCopying
 		default:
 			status.State = api.DeliveryWaiting
@@ -241,6 +241,11 @@ func (s delivering) sealed(t *task, info *Info) {
 		return
 	}
 	t.progress.Deliveries = s.progressOf(original).GetDeliveries()
+	s.reopen(original)
+}
+
+// reopen lets a task's deliveries go on, now that there may be more for them to do.
+func (s delivering) reopen(original uint64) {
 	for _, d := range s.of(original) {
 		if !d.GetClaimed() && s.checkFree(original, d) != nil { // it had made nothing, and its folder has gone to another
 			d.Stopped = folderTaken

@@ -52,7 +52,11 @@ func (w *world) commands(t *rapid.T) map[protoreflect.Name]func() proto.Message 
 			if info.KeepMs = int64(few()) * time.Hour.Milliseconds(); coin() {
 				info.Delivery = &Delivery{Destination: "eos", Folder: "0", DropCopies: coin()}
 			}
+			info.Spec.NeedsVerdict = coin()
 			return &Submit{Info: info, Seal: &Seal{}}
+		},
+		"judge": func() proto.Message {
+			return &api.Verdict{Task: task(), State: []string{api.VerdictDue, api.VerdictPassed, api.VerdictRefused, api.VerdictWaived}[few()%4]}
 		},
 		"control": func() proto.Message {
 			at := w.pickJob(t)

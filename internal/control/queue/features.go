@@ -30,7 +30,8 @@ func (q *Queue) Needed() uint32 {
 
 // past09 reports whether release 0.9 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past09() bool {
-	return c.GetVersion() == formatPast09 || c.rereads()
+	return c.GetVersion() == formatPast09 || c.rereads() ||
+		c.GetJudge() != nil || c.GetSubmit().GetInfo().GetSpec().GetNeedsVerdict()
 }
 
 // past08 is the same for release 0.8.

@@ -162,6 +162,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		books{s}.setQuotas(kind.GroupQuotas)
 	case *Command_Salvaged:
 		s.salvaged(kind.Salvaged)
+	case *Command_Judge:
+		result.Err = s.judge(kind.Judge)
 	case *Command_Refusal:
 		s.keepRefusal(kind.Refusal)
 	case *Command_Sweep:

@@ -119,6 +119,7 @@ type Command struct {
 	//	*Command_Salvaged
 	//	*Command_ArchiveJobs
 	//	*Command_Recall
+	//	*Command_Judge
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -439,6 +440,15 @@ func (x *Command) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Command) GetJudge() *api.Verdict {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Judge); ok {
+			return x.Judge
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -572,6 +582,10 @@ type Command_Recall struct {
 	Recall *Recall `protobuf:"bytes,1101,opt,name=recall,proto3,oneof"`
 }
 
+type Command_Judge struct {
+	Judge *api.Verdict `protobuf:"bytes,1300,opt,name=judge,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -635,6 +649,8 @@ func (*Command_Salvaged) isCommand_Kind() {}
 func (*Command_ArchiveJobs) isCommand_Kind() {}
 
 func (*Command_Recall) isCommand_Kind() {}
+
+func (*Command_Judge) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -3500,6 +3516,7 @@ type Progress struct {
 	KeepMs          int64                  `protobuf:"varint,271,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`             // 0 is for ever
 	ExpiresAge      int64                  `protobuf:"varint,272,opt,name=expires_age,json=expiresAge,proto3" json:"expires_age,omitempty"` // 0 while that time has not begun to run
 	Archived        uint32                 `protobuf:"varint,1100,opt,name=archived,proto3" json:"archived,omitempty"`                      // the jobs below this are in volumes
+	Verdict         *api.Verdict           `protobuf:"bytes,1300,opt,name=verdict,proto3" json:"verdict,omitempty"`                         // the last that was given, if the task needs one. A retry has none of its own.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3798,6 +3815,13 @@ func (x *Progress) GetArchived() uint32 {
 		return x.Archived
 	}
 	return 0
+}
+
+func (x *Progress) GetVerdict() *api.Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
 }
 
 // Cause is why a job failed.
@@ -6120,7 +6144,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a&internal/control/catalog/catalog.proto\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xfa\r\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a&internal/control/catalog/catalog.proto\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xa5\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -6155,7 +6179,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04bill\x18\xfc\x02 \x01(\v2\x13.tess.queue.v1.BillH\x00R\x04bill\x126\n" +
 	"\bsalvaged\x18\xa3\a \x01(\v2\x17.tess.queue.v1.SalvagedH\x00R\bsalvaged\x12@\n" +
 	"\farchive_jobs\x18\xcc\b \x01(\v2\x1a.tess.queue.v1.ArchiveJobsH\x00R\varchiveJobs\x120\n" +
-	"\x06recall\x18\xcd\b \x01(\v2\x15.tess.queue.v1.RecallH\x00R\x06recall\x12/\n" +
+	"\x06recall\x18\xcd\b \x01(\v2\x15.tess.queue.v1.RecallH\x00R\x06recall\x12)\n" +
+	"\x05judge\x18\x94\n" +
+	" \x01(\v2\x10.tess.v1.VerdictH\x00R\x05judge\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"\xad\x01\n" +
 	"\vArchiveJobs\x12\x12\n" +
@@ -6428,7 +6454,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06Common\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
-	"\x05sizes\x18\x03 \x03(\x03R\x05sizes\"\xdb\b\n" +
+	"\x05sizes\x18\x03 \x03(\x03R\x05sizes\"\x88\t\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -6472,7 +6498,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\akeep_ms\x18\x8f\x02 \x01(\x03R\x06keepMs\x12 \n" +
 	"\vexpires_age\x18\x90\x02 \x01(\x03R\n" +
 	"expiresAge\x12\x1b\n" +
-	"\barchived\x18\xcc\b \x01(\rR\barchived\"P\n" +
+	"\barchived\x18\xcc\b \x01(\rR\barchived\x12+\n" +
+	"\averdict\x18\x94\n" +
+	" \x01(\v2\x10.tess.v1.VerdictR\averdict\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xbb\x05\n" +
@@ -6774,25 +6802,26 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	nil,                      // 67: tess.queue.v1.Plan.MetaEntry
 	nil,                      // 68: tess.queue.v1.Info.SourceRemovalsEntry
 	nil,                      // 69: tess.queue.v1.Restored.KeepsMsEntry
-	(*api.Stored)(nil),       // 70: tess.v1.Stored
-	(*api.Report)(nil),       // 71: tess.v1.Report
-	(*api.AttemptID)(nil),    // 72: tess.v1.AttemptID
-	(api.Cause)(0),           // 73: tess.v1.Cause
-	(*api.StockedJobs)(nil),  // 74: tess.v1.StockedJobs
-	(*api.Attempt)(nil),      // 75: tess.v1.Attempt
-	(*api.Resources)(nil),    // 76: tess.v1.Resources
-	(*api.Lineage)(nil),      // 77: tess.v1.Lineage
-	(*api.File)(nil),         // 78: tess.v1.File
-	(*api.Needs)(nil),        // 79: tess.v1.Needs
-	(*api.Reused)(nil),       // 80: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 81: tess.v1.TaskSpec
-	(*api.Seeds)(nil),        // 82: tess.v1.Seeds
-	(api.Outcome)(0),         // 83: tess.v1.Outcome
-	(*api.Omission)(nil),     // 84: tess.v1.Omission
-	(*api.Part)(nil),         // 85: tess.v1.Part
-	(*api.SoftwareInfo)(nil), // 86: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 87: tess.v1.Upload
-	(*catalog.Header)(nil),   // 88: tess.catalog.v1.Header
+	(*api.Verdict)(nil),      // 70: tess.v1.Verdict
+	(*api.Stored)(nil),       // 71: tess.v1.Stored
+	(*api.Report)(nil),       // 72: tess.v1.Report
+	(*api.AttemptID)(nil),    // 73: tess.v1.AttemptID
+	(api.Cause)(0),           // 74: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 75: tess.v1.StockedJobs
+	(*api.Attempt)(nil),      // 76: tess.v1.Attempt
+	(*api.Resources)(nil),    // 77: tess.v1.Resources
+	(*api.Lineage)(nil),      // 78: tess.v1.Lineage
+	(*api.File)(nil),         // 79: tess.v1.File
+	(*api.Needs)(nil),        // 80: tess.v1.Needs
+	(*api.Reused)(nil),       // 81: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 82: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 83: tess.v1.Seeds
+	(api.Outcome)(0),         // 84: tess.v1.Outcome
+	(*api.Omission)(nil),     // 85: tess.v1.Omission
+	(*api.Part)(nil),         // 86: tess.v1.Part
+	(*api.SoftwareInfo)(nil), // 87: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 88: tess.v1.Upload
+	(*catalog.Header)(nil),   // 89: tess.catalog.v1.Header
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	16,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -6825,89 +6854,91 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	40,  // 27: tess.queue.v1.Command.salvaged:type_name -> tess.queue.v1.Salvaged
 	2,   // 28: tess.queue.v1.Command.archive_jobs:type_name -> tess.queue.v1.ArchiveJobs
 	6,   // 29: tess.queue.v1.Command.recall:type_name -> tess.queue.v1.Recall
-	48,  // 30: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,   // 31: tess.queue.v1.ArchiveJobs.volume:type_name -> tess.queue.v1.Volume
-	70,  // 32: tess.queue.v1.Volume.stored:type_name -> tess.v1.Stored
-	5,   // 33: tess.queue.v1.JobRecords.histories:type_name -> tess.queue.v1.JobRecord
-	29,  // 34: tess.queue.v1.JobRecords.plans:type_name -> tess.queue.v1.Page
-	5,   // 35: tess.queue.v1.Recall.histories:type_name -> tess.queue.v1.JobRecord
-	9,   // 36: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
-	12,  // 37: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
-	64,  // 38: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
-	17,  // 39: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	25,  // 40: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	71,  // 41: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	72,  // 42: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	22,  // 43: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	24,  // 44: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	21,  // 45: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	23,  // 46: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	20,  // 47: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
-	73,  // 48: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	74,  // 49: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
-	25,  // 50: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
-	71,  // 51: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
-	72,  // 52: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	72,  // 53: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	70,  // 54: tess.queue.v1.Stay.logs:type_name -> tess.v1.Stored
-	75,  // 55: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	76,  // 56: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	32,  // 57: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	29,  // 58: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	30,  // 59: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	77,  // 60: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	29,  // 61: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	30,  // 62: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	32,  // 63: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	77,  // 64: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	33,  // 65: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
-	78,  // 66: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	79,  // 67: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	65,  // 68: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	66,  // 69: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	80,  // 70: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
-	67,  // 71: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
-	81,  // 72: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	68,  // 73: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	9,   // 74: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	82,  // 75: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
-	33,  // 76: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
-	35,  // 77: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	83,  // 78: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	25,  // 79: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	35,  // 80: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	84,  // 81: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	37,  // 82: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	85,  // 83: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	36,  // 84: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,   // 85: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	85,  // 86: tess.queue.v1.Salvage.parts:type_name -> tess.v1.Part
-	70,  // 87: tess.queue.v1.Salvage.logs:type_name -> tess.v1.Stored
-	39,  // 88: tess.queue.v1.Salvaged.jobs:type_name -> tess.queue.v1.Salvage
-	70,  // 89: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	44,  // 90: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	78,  // 91: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	86,  // 92: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	87,  // 93: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	46,  // 94: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	78,  // 95: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	82,  // 96: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
-	82,  // 97: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
-	69,  // 98: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
-	88,  // 99: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
-	55,  // 100: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	70,  // 101: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	57,  // 102: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	70,  // 103: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	63,  // 104: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	82,  // 105: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	82,  // 106: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
-	60,  // 107: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	70,  // 30: tess.queue.v1.Command.judge:type_name -> tess.v1.Verdict
+	48,  // 31: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,   // 32: tess.queue.v1.ArchiveJobs.volume:type_name -> tess.queue.v1.Volume
+	71,  // 33: tess.queue.v1.Volume.stored:type_name -> tess.v1.Stored
+	5,   // 34: tess.queue.v1.JobRecords.histories:type_name -> tess.queue.v1.JobRecord
+	29,  // 35: tess.queue.v1.JobRecords.plans:type_name -> tess.queue.v1.Page
+	5,   // 36: tess.queue.v1.Recall.histories:type_name -> tess.queue.v1.JobRecord
+	9,   // 37: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
+	12,  // 38: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
+	64,  // 39: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	17,  // 40: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	25,  // 41: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	72,  // 42: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	73,  // 43: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	22,  // 44: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	24,  // 45: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	21,  // 46: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	23,  // 47: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	20,  // 48: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
+	74,  // 49: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	75,  // 50: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	25,  // 51: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
+	72,  // 52: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	73,  // 53: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	73,  // 54: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	71,  // 55: tess.queue.v1.Stay.logs:type_name -> tess.v1.Stored
+	76,  // 56: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	77,  // 57: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	32,  // 58: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	29,  // 59: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	30,  // 60: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	78,  // 61: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	29,  // 62: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	30,  // 63: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	32,  // 64: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	78,  // 65: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	33,  // 66: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
+	79,  // 67: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	80,  // 68: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	65,  // 69: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	66,  // 70: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	81,  // 71: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	67,  // 72: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
+	82,  // 73: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	68,  // 74: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	9,   // 75: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	83,  // 76: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	33,  // 77: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
+	35,  // 78: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	70,  // 79: tess.queue.v1.Progress.verdict:type_name -> tess.v1.Verdict
+	84,  // 80: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	25,  // 81: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	35,  // 82: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	85,  // 83: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	37,  // 84: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	86,  // 85: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	36,  // 86: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,   // 87: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	86,  // 88: tess.queue.v1.Salvage.parts:type_name -> tess.v1.Part
+	71,  // 89: tess.queue.v1.Salvage.logs:type_name -> tess.v1.Stored
+	39,  // 90: tess.queue.v1.Salvaged.jobs:type_name -> tess.queue.v1.Salvage
+	71,  // 91: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	44,  // 92: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	79,  // 93: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	87,  // 94: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	88,  // 95: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	46,  // 96: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	79,  // 97: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	83,  // 98: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	83,  // 99: tess.queue.v1.Restored.range_seeds:type_name -> tess.v1.Seeds
+	69,  // 100: tess.queue.v1.Restored.keeps_ms:type_name -> tess.queue.v1.Restored.KeepsMsEntry
+	89,  // 101: tess.queue.v1.Restored.shares:type_name -> tess.catalog.v1.Header
+	55,  // 102: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	71,  // 103: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	57,  // 104: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	71,  // 105: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	63,  // 106: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	83,  // 107: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	83,  // 108: tess.queue.v1.Counters.range_seeds:type_name -> tess.v1.Seeds
+	60,  // 109: tess.queue.v1.Counters.first_seeds:type_name -> tess.queue.v1.SeedAccount
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -6946,6 +6977,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Salvaged)(nil),
 		(*Command_ArchiveJobs)(nil),
 		(*Command_Recall)(nil),
+		(*Command_Judge)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}

@@ -57,6 +57,14 @@ func (all *Statuses) Of(task uint64, first *Progress) (*api.TaskStatus, error) {
 }
 
 func (all *Statuses) sum(task uint64, first *Progress) (standing, error) {
+	s, err := all.sumJobs(task, first)
+	if err == nil {
+		err = all.addVerdict(&s, first.GetVerdict())
+	}
+	return s, err
+}
+
+func (all *Statuses) sumJobs(task uint64, first *Progress) (standing, error) {
 	s := standing{TaskStatus: &api.TaskStatus{
 		Task: task, Name: first.GetName(), User: first.GetUser(), Total: first.total(), SubmittedMs: first.GetSubmittedMs(),
 		FirstStartMs: first.GetFirstStartMs(), Retries: first.GetRetries(), RetryOf: first.GetRetryOf(), Priority: first.GetPriority(),
@@ -159,6 +167,18 @@ func (all *Statuses) wait(task uint64, p *Progress) (w Wait, err error) {
 			return w, err
 		}
 		var cause string
+		var mergeable bool
+		if s.GetState() == Failed {
+			if mergeable, err = all.mergeable(task, s.TaskStatus); err != nil {
+				return w, err
+			}
+		}
+		if unjudged := verdictWait(s, mergeable); unjudged.Held {
+			return unjudged, nil
+		} else if unjudged.Reason != "" {
+			w.Reason = cmp.Or(w.Reason, unjudged.Reason)
+			continue
+		}
 		switch s.GetState() {
 		case Done:
 			continue
@@ -166,9 +186,7 @@ func (all *Statuses) wait(task uint64, p *Progress) (w Wait, err error) {
 			w.Reason = cmp.Or(w.Reason, fmt.Sprintf("it waits for task %d", id))
 			continue
 		case Failed:
-			if mergeable, err := all.mergeable(task, s.TaskStatus); err != nil {
-				return w, err
-			} else if mergeable {
+			if mergeable {
 				continue
 			}
 			cause = fmt.Sprintf("task %d, which has failed; it goes on after `tess retry %[1]d`", id)

@@ -223,6 +223,9 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 		Awaits: info.GetAwaits(), MaySkip: info.GetMaySkip(), RerunsCancelled: info.GetRerunsCancelled(), Priority: info.GetPriority(),
 		KeepMs: info.GetKeepMs(),
 	})
+	if spec.GetNeedsVerdict() && info.GetRetryOf() == 0 {
+		t.progress.Verdict = &api.Verdict{State: api.VerdictPending}
+	}
 	if !spec.GetPrivate() {
 		t.progress.Readers = without(info.GetGroups(), info.GetHiddenFrom())
 	}

@@ -108,7 +108,7 @@ func (l *lineageReader) read(task uint64) error {
 	} else if err != nil {
 		return err
 	}
-	if err := l.readEarlier(chain); err != nil {
+	if err := cmp.Or(l.readEarlier(chain), l.readVerdict(chain[0])); err != nil {
 		return err
 	}
 	if !l.brief {
@@ -213,6 +213,7 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 			l.leaveOut(o)
 		}
 		l.noteEqual(inherited.GetEqualInputs())
+		l.noteVerdicts(inherited.GetVerdicts()...)
 		l.noteReads(inherited.GetReads()...)
 	}
 	if logged {
@@ -278,8 +279,9 @@ func codeOf(v *queue.View) *api.Code {
 
 // leftOutWarnings tells whoever builds on some outputs that they are not whole.
 func leftOutWarnings(ctx context.Context, r pebble.Reader, lineage *api.Lineage) []string {
-	if summary := visible(ctx, r, lineage, "").Summary(); summary != "" {
-		return []string{"this comes from incomplete results: " + summary}
+	lineage = visible(ctx, r, lineage, "")
+	if summary := lineage.Summary(); summary != "" {
+		return append(lineage.Doubts(), "this comes from incomplete results: "+summary)
 	}
-	return nil
+	return lineage.Doubts()
 }

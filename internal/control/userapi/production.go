@@ -132,6 +132,8 @@ func (p *production) read(ctx context.Context, r pebble.Reader) (added []*result
 	for _, task := range p.req.GetFromTasks() {
 		if s, err := readOriginal(ctx, r, task); err != nil {
 			return nil, err
+		} else if s.GetVerdict().GetHoldsBack() {
+			return nil, record.Refuse(record.ErrTooEarly, "%s", s.GetVerdict().Describe())
 		} else if s.GetState() != queue.Done {
 			return nil, record.Refuse(record.ErrTooEarly, "task %d is incomplete: %d of %d jobs have committed; see `tess why %[1]d`", task, s.GetCommitted(), s.GetTotal())
 		}

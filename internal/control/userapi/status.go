@@ -64,6 +64,7 @@ func (svc *Service) Status(ctx context.Context, req *api.StatusRequest) (*api.Ta
 		s, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
 		delivering := s.GetState() == queue.Done && s.Copying()
 		settled := s.GetState() != queue.Queued && s.GetState() != queue.Running && !delivering
+		settled = settled || req.GetForVerdict() && s.GetVerdict().GetState() == api.VerdictDue
 		if !settled && req.GetWaitS() > 0 { // it would wait in vain, and not know why
 			err = cmp.Or(err, frontend.OutageOf(ctx).Cause)
 		}

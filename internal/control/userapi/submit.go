@@ -158,6 +158,9 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		if t.info.GetSpec().Past08() && !svc.Known(queue.Ruled) {
 			return earlier, frontend.ErrUpgrading
 		}
+		if t.info.GetSpec().GetNeedsVerdict() && !svc.Known(queue.Mended) {
+			return earlier, frontend.ErrUpgrading
+		}
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err
 		}

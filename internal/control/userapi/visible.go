@@ -48,6 +48,11 @@ func visible(ctx context.Context, r pebble.Reader, lineage *api.Lineage, heir st
 			o.Inputs, o.Reason = nil, "left out, for a reason that only those who may see that task are told"
 		}
 	}
+	for _, v := range lineage.GetVerdicts() {
+		if !sees(v.GetTask()) {
+			v.Reason = "only those who may see that task are told why"
+		}
+	}
 	for _, equal := range lineage.GetEqualInputs() {
 		if equal.Files = nil; !sees(equal.GetTask()) {
 			equal.Dataset, equal.Path, equal.SameAs = "", "", ""

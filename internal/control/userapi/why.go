@@ -153,6 +153,9 @@ func (svc *Service) whyTask(ctx context.Context, r pebble.Reader, chain queue.Ch
 		return err
 	}
 	lines.say("task %d is %s: %d of %d jobs have committed", s.GetTask(), s.GetState(), s.GetCommitted(), s.GetTotal())
+	if v := s.GetVerdict(); v.Describe() != "" && v.GetState() != api.VerdictPending {
+		lines.say("%s", v.Describe())
+	}
 	svc.delivery.AddDelays(s)
 	*lines = append(*lines, s.DescribeKeeping()...)
 	if s.GetSkippedSteps() > 0 {

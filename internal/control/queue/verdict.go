@@ -1,0 +1,111 @@
+package queue
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// A task may need a verdict, which its owner's judge gives once its jobs have ended. Only the judge can tell whether the
+// jobs computed what the owner's session would have, and it runs on the owner's machine, so it may never be heard again.
+//
+// Invariant: such a task is Done only while it has a verdict that allows that, and that is of all its retries.
+// All that uses a task's outputs waits for Done, and so needs no rule of its own, but for what also takes an incomplete
+// task's: a delivery, and a merge that skips. Those ask Verdict.Allows.
+
+const (
+	// JudgeSilence is how long a judge may be silent before a verdict that is due has lapsed. It can still be given then.
+	JudgeSilence = 90 * time.Second
+	maxVerdict   = 2000 // bytes of its reason, which ends with the remedy
+)
+
+// addVerdict lets a task's stored verdict bear on its state.
+func (all *Statuses) addVerdict(s *standing, stored *api.Verdict) error {
+	if stored == nil {
+		return nil
+	}
+	v := &api.Verdict{State: api.VerdictPending}
+	switch {
+	case int(stored.GetRetries()) == len(s.GetRetries()) && isFinal(stored):
+		v = proto.CloneOf(stored)
+	case HasEnded(s.TaskStatus) && s.GetCommitted() > 0:
+		counters := &Counters{}
+		if _, err := record.Get(all.r, countersKey(), counters); err != nil {
+			return err
+		}
+		v.State = api.VerdictDue
+		if counters.GetNowMs()-max(s.GetEndedMs(), stored.GetAtMs()) > JudgeSilence.Milliseconds() {
+			v.State = api.VerdictLapsed
+		}
+	case HasEnded(s.TaskStatus): // it has made nothing that could be wrong
+		return nil
+	}
+	s.Verdict, v.Task, v.Retries = v, s.GetTask(), uint32(len(s.GetRetries()))
+	if v.HoldsBack = s.GetState() == Done && !v.Allows(); !v.GetHoldsBack() {
+		return nil
+	}
+	switch s.Reason = v.Describe(); v.GetState() {
+	case api.VerdictRefused:
+		s.State = Failed
+	case api.VerdictLapsed:
+		s.State, s.EndedMs = Held, 0
+	default:
+		s.State, s.EndedMs = Running, 0
+	}
+	return nil
+}
+
+func isFinal(v *api.Verdict) bool { return v.Allows() || v.GetState() == api.VerdictRefused }
+
+// judge stores a verdict. The first for the task's outputs stands, unless its owner waives it.
+func (s *step) judge(c *api.Verdict) error {
+	p := s.progressOf(c.GetTask())
+	if p == nil {
+		return notFound(c.GetTask())
+	}
+	status, err := OwnStatus(s.Batch, c.GetTask(), p)
+	s.Check(err)
+	was, waives := status.GetVerdict(), c.GetState() == api.VerdictWaived
+	switch {
+	case was == nil:
+		return record.Refuse(record.ErrTooEarly, "task %d needs no verdict", c.GetTask())
+	case was.GetState() == api.VerdictPending || was.GetRetries() != c.GetRetries():
+		return record.Refuse(record.ErrTooEarly, "the jobs of task %d have not all ended, or it has just been retried", c.GetTask())
+	case was.Allows() || isFinal(was) && !waives:
+		return nil
+	}
+	v := &api.Verdict{State: c.GetState(), Reason: c.GetReason(), Retries: c.GetRetries(), AtMs: s.now}
+	if waives {
+		v.Reason = "its owner has waived the check"
+		if was.GetState() == api.VerdictRefused {
+			v.Reason += ", which had found that " + was.GetReason()
+		}
+	}
+	v.Reason = strings.ToValidUTF8(v.GetReason()[:min(len(v.GetReason()), maxVerdict)], "")
+	s.change(c.GetTask(), func(p *Progress) { p.Verdict = v })
+	if v.Allows() {
+		delivering{s}.reopen(c.GetTask())
+	}
+	news := &s.feed.news
+	waiters := slices.Sorted(maps.Keys(s.waiters[c.GetTask()]))
+	news.Starts, news.Settled = append(news.Starts, waiters...), append(append(news.Settled, c.GetTask()), waiters...)
+	news.noteProgress(c.GetTask(), p)
+	return nil
+}
+
+// verdictWait is what a task's verdict says to those that await the task. It is zero if that is not what keeps them.
+func verdictWait(s *standing, mergeable bool) Wait {
+	v := s.GetVerdict()
+	if v.Allows() || !v.GetHoldsBack() && !mergeable {
+		return Wait{}
+	}
+	cause := fmt.Sprintf("task %d, and %s", s.GetTask(), v.Describe())
+	return Wait{Reason: "it waits for " + cause, Held: v.GetState() != api.VerdictDue, cause: cause}
+}
