@@ -33,8 +33,12 @@ var (
 	ErrName = errors.New("the destination cannot take that name")
 )
 
-// partsFolder is where files lie until they are whole.
-const partsFolder = ".tess-parts"
+const (
+	// partsFolder is where files lie until they are whole.
+	partsFolder = ".tess-parts"
+	// trashFolder is what it is called while a server deletes it.
+	trashFolder = ".tess-trash"
+)
 
 // A backend is one kind of storage. Its paths are clean, and relative to the destination's top.
 type backend interface {

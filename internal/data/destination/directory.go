@@ -2,6 +2,7 @@ package destination
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -201,16 +202,41 @@ func (d directory) flush(folders []string) error {
 }
 
 func (d directory) tidy(ctx context.Context, folder string) error {
-	return d.removeAll(ctx, path.Join(folder, partsFolder))
+	parts := path.Join(folder, partsFolder)
+	entries, err := d.list(ctx, parts)
+	if errors.Is(err, ErrTaken) { // a link, which goes itself
+		return d.unlink(parts, 0)
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, d.removeAll(ctx, path.Join(parts, entry)))
+	}
+	if err != nil {
+		return unlessGone(err)
+	}
+	return d.unlink(parts, unix.AT_REMOVEDIR)
 }
 
-func (d directory) removeAll(_ context.Context, name string) error {
+func (d directory) unlink(name string, flags int) error {
 	dir, err := d.open(path.Dir(name))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return removeIn(dir, path.Base(name))
+	return unlessGone(failure("remove", name, unix.Unlinkat(fd(dir), path.Base(name), flags)))
+}
+
+// removeAll first gives a part a name that no writer knows. Its writer may be about to move it into place, and the deleting would follow it there.
+func (d directory) removeAll(_ context.Context, name string) error {
+	dir, err := d.open(path.Dir(name))
+	if err != nil {
+		return unlessGone(err)
+	}
+	defer dir.Close()
+	doomed := rand.Text()
+	if err := unix.Renameat(fd(dir), path.Base(name), fd(dir), doomed); err != nil {
+		return unlessGone(failure("rename", name, err))
+	}
+	return removeIn(dir, doomed)
 }
 
 func removeIn(dir *os.File, name string) error {

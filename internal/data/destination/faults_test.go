@@ -234,3 +234,12 @@ func TestRealXRootDClusterKeepsTheManifestFromALateRequest(t *testing.T) {
 	f.path = "skim"
 	keepsTheManifestFromLateRequests(t, f)
 }
+
+// Bug 8110.
+func TestAMaintenancePageIsNoMove(t *testing.T) {
+	t.Parallel()
+	url, _ := davServer(t, func(_ http.ResponseWriter, r *http.Request) bool { return r.Method == "MOVE" })
+	if folderAt(t, &api.Destination{Url: url}).Put(t.Context(), Small("0/a", []byte("a")), false) == nil {
+		t.Error("a file that is not there has been put")
+	}
+}

@@ -11,6 +11,9 @@ import (
 	"strings"
 )
 
+// List names the folder's entries, with a slash after each that is a folder.
+func (f *Folder) List(ctx context.Context) ([]string, error) { return f.backend.list(ctx, f.path) }
+
 // Find returns some file below those of the folder's entries that pick accepts, or nothing.
 func (f *Folder) Find(ctx context.Context, pick func(entry string) bool) (string, error) {
 	entries, err := f.backend.list(ctx, f.path)

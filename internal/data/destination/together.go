@@ -59,8 +59,13 @@ func (f *Folder) putTogether(ctx context.Context, subfolder string, files []File
 		return write{File: file, in: f, name: f.path + "/" + file.Name, part: parts + strings.TrimPrefix(file.Name, subfolder)}
 	}
 	err = each(func(file File) error { return mover.stage(ctx, writeOf(file)) })
-	if err == nil && mover.moveFolder(ctx, parts, target) == nil { // Tidy may have taken some before that
-		return each(func(file File) error { return mover.confirm(ctx, writeOf(file)) }) == nil, nil
+	if err == nil {
+		if mover.moveFolder(ctx, parts, target) == nil { // Tidy may have taken some before that
+			return each(func(file File) error { return mover.confirm(ctx, writeOf(file)) }) == nil, nil
+		}
+		if aside := parts + "-"; mover.moveFolder(ctx, parts, aside) == nil { // or the first move may yet come, and take the deleting with it
+			parts = aside
+		}
 	}
 	cleanUp(ctx, func(ctx context.Context) error { return mover.removeAll(ctx, parts) })
 	return false, err

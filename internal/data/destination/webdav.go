@@ -173,7 +173,10 @@ func (d *webDAV) moveFolder(ctx context.Context, from, to string) error {
 func (d *webDAV) move(ctx context.Context, w write) error {
 	move := d.moveRequest(w.part, w.name)
 	if !d.xrootd.Load() {
-		return d.within(ctx, path.Dir(w.name), move)
+		if err := d.within(ctx, path.Dir(w.name), move); err != nil {
+			return err
+		}
+		return d.confirm(ctx, w) // a maintenance page may have answered
 	}
 	d.makeFolder(ctx, path.Dir(w.name)) // XRootD would make one that others cannot read
 	// And it ignores Overwrite.
@@ -198,8 +201,23 @@ func (d *webDAV) remove(ctx context.Context, name string) error {
 	return unlessGone(err)
 }
 
+// tidy first moves the parts to where no writer looks. A server may delete a folder's files through a handle, and so follow one that is moved into place.
+// XRootD deletes only file by file, and each by its path.
 func (d *webDAV) tidy(ctx context.Context, folder string) error {
-	return d.removeAll(ctx, path.Join(folder, partsFolder))
+	parts, trash := path.Join(folder, partsFolder), path.Join(folder, trashFolder)
+	if d.xrootd.Load() || d.redirects.Load() {
+		return d.removeAll(ctx, parts)
+	}
+	if err := d.removeAll(ctx, trash); err != nil {
+		return err
+	}
+	err := d.moveFolder(ctx, parts, trash)
+	if code := status(err); err == nil {
+		return d.removeAll(ctx, trash)
+	} else if code == 0 || code == http.StatusLocked || errors.Is(err, fs.ErrExist) {
+		return unlessGone(err)
+	}
+	return d.removeAll(ctx, parts) // there are none, or it moves no folder, and so none into place
 }
 
 func (d *webDAV) removeAll(ctx context.Context, name string) error {
