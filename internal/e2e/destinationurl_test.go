@@ -205,3 +205,16 @@ func TestNothingIsDeliveredWithinATasksFolder(t *testing.T) {
 	g.likeGet(first, "a/skim")
 	g.Run("export", second, "disk:a/skim2")
 }
+
+// Bug 7115.
+func TestNothingIsDeliveredAroundATasksFolder(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	g.submit("echo >o", "--wait", "--deliver", "disk:a/old/skim")
+	second := g.submit("echo >p", "--wait")
+	for _, to := range []string{"a", "a/old"} {
+		g.says(1, "has /a/old/skim within it", "export", second, "disk:"+to)
+	}
+	must(0, os.MkdirAll(g.disk+"/b/notes/plots", 0o777))
+	g.Run("export", second, "disk:b")
+}

@@ -32,9 +32,14 @@ func TestVerifyRestoresWhateverGetNeeds(t *testing.T) {
 	g, next := startDepot(t, 0), t.TempDir()
 	g.makeDurable()
 	tasks := map[string]string{}
-	for _, folder := range []string{"skim/fit", "skim", "again"} {
+	deliver := func(folder string) {
 		tasks[folder] = g.submit(someFiles, "--wait", "--deliver", "disk:"+folder, "--drop-copies")
 	}
+	deliver("skim/fit")
+	must(0, os.Rename(g.disk+"/skim/fit", g.disk+"/aside")) // earlier releases delivered around it
+	deliver("skim")
+	must(0, os.Rename(g.disk+"/aside", g.disk+"/skim/fit"))
+	deliver("again")
 	g.Eventually("the copies to go", func() bool { return g.storesUse() < 70000 })
 	g.Run("export", "--cancel", tasks["again"], "disk:again")
 	g.Run("export", tasks["again"], "disk:again")

@@ -220,6 +220,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 		}
 		return r, nil
 	}
+	head := func() (*parcel.Manifest, error) { return fetchHead(from, id.Hash) }
 	region := t.node.Region // whose link it crosses
 	if object, openErr := t.shelf.Open(ctx, id); openErr == nil {
 		defer object.Close()
@@ -230,6 +231,10 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 		}()
 		from = func(offset, length int64) (io.ReadCloser, error) {
 			return io.NopCloser(io.NewSectionReader(object, offset, length)), nil
+		}
+		// It reads nothing past the head, where each small file may cost a request to a destination.
+		head = func() (*parcel.Manifest, error) {
+			return parcel.ReadManifest(io.NewSectionReader(object, 0, object.Size()), id.Hash)
 		}
 	} else if len(c.GetHolders()) == 0 || errors.Is(openErr, ErrMissing) {
 		return nil, openErr
@@ -243,7 +248,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 		}
 		defer done()
 	}
-	m, err := readHead(from, id.Hash)
+	m, err := head()
 	if err != nil {
 		return nil, err
 	}
@@ -281,8 +286,8 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 	return names, nil
 }
 
-// readHead asks for little at first, since all that is asked of another store crosses the link.
-func readHead(from func(offset, length int64) (io.ReadCloser, error), hash parcel.Hash) (m *parcel.Manifest, err error) {
+// fetchHead asks for little at first, since all that is asked of another store crosses the link.
+func fetchHead(from func(offset, length int64) (io.ReadCloser, error), hash parcel.Hash) (m *parcel.Manifest, err error) {
 	for length := int64(1 << 10); ; length *= 8 {
 		head, err := from(0, length)
 		if err != nil {

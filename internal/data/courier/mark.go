@@ -39,7 +39,7 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 	return err
 }
 
-// checkFree refuses to begin a folder under an empty mount point or within a task's folder, or one with files that would pass for the task's.
+// checkFree refuses to begin a folder under an empty mount point or within or around a task's folder, or one with files that would pass for the task's.
 func (t *trip) checkFree(ctx context.Context) error {
 	if top := t.order.GetDestination().GetUrl(); t.order.GetTopMarked() && path.IsAbs(top) {
 		if err := t.checkTop(t.order.GetDestination()); err != nil {
@@ -51,7 +51,13 @@ func (t *trip) checkFree(ctx context.Context) error {
 	if err := t.checkAbove(ctx); err != nil && (!errors.Is(err, errNested) || !t.hadFolder(ctx)) {
 		return err
 	}
-	found, err := t.folder.Find(ctx, isShown)
+	empty := true
+	found, err := t.folder.Find(ctx, func(entry string) bool { empty = false; return isShown(entry) })
+	if found == "" && err == nil && !empty {
+		if err = t.checkBelow(ctx); errors.Is(err, errNested) && t.hadFolder(ctx) {
+			return nil
+		}
+	}
 	if found == "" {
 		return err
 	}
@@ -84,6 +90,50 @@ func (t *trip) checkAbove(ctx context.Context) error {
 		})
 	}
 	return looks.Wait()
+}
+
+// checkBelow looks for a task's mark in each folder below this one, a level at a time.
+func (t *trip) checkBelow(ctx context.Context) error {
+	const mostFolders, atOnce = 1000, 32
+	d, err := t.destination(t.order.GetDestination())
+	if err != nil {
+		return err
+	}
+	for level, seen := []string{t.order.GetFolder()}, 0; len(level) > 0; {
+		if seen += len(level); seen > mostFolders {
+			return fmt.Errorf("the folder has more than %d others within it, which are too many to search for another task's: %w", mostFolders, errNested)
+		}
+		below := make([][]string, len(level))
+		var looks errgroup.Group
+		looks.SetLimit(atOnce)
+		for i, folder := range level {
+			looks.Go(func() (err error) {
+				below[i], err = t.lookBelow(ctx, d.In(folder, t.moved), folder)
+				return err
+			})
+		}
+		if err := looks.Wait(); err != nil {
+			return err
+		}
+		level = slices.Concat(below...)
+	}
+	return nil
+}
+
+// lookBelow returns the folders within one, unless that is another task's.
+func (t *trip) lookBelow(ctx context.Context, f *destination.Folder, folder string) (within []string, _ error) {
+	entries, err := f.List(ctx)
+	if t.moved(); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // where the stores may not read, they have not delivered
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if entry == results.MarkName && folder != t.order.GetFolder() {
+			return nil, fmt.Errorf("the folder has /%s within it, which holds a task already: %w", folder, errNested)
+		} else if name, isFolder := strings.CutSuffix(entry, "/"); isFolder && !strings.HasPrefix(name, ".tess-") {
+			within = append(within, folder+"/"+name)
+		}
+	}
+	return within, err
 }
 
 // hadFolder reports whether the folder was the task's at a former url. It then stays so, or its only copies could not follow a move.

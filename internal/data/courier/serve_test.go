@@ -24,7 +24,9 @@ func TestWhatHasComeFromADestinationIsSentAtOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &reader{ctx: t.Context(), recalled: &recalled{manifest: p.Manifest, folder: d.In("skim", func() {})}}
+	at := &place{folder: d.In("skim", func() {})}
+	at.answered.Store(true)
+	r := &reader{ctx: t.Context(), recalled: &recalled{manifest: p.Manifest, places: []*place{at}}}
 	store := httptest.NewServer(Object{io.NewSectionReader(r, 0, p.Size), r})
 	defer store.Close()
 	defer r.Close()
