@@ -22,3 +22,7 @@ A plain check also names the stores whose copies it has only counted. `store.Tes
 One bad bit now costs the other stores a reading of as much as that store holds, at full speed, and at most a tenth of their time if it goes on. That is not measured.
 
 **Ended** by making [three copies](../three-copies.md) the default. `TestByDefaultAnOutputOutlivesUnseenDamageAndALostDisk` shows it. With two copies, a damaged one still looks sound until it is read, which now takes a week at most.
+
+**Third fix.** With two copies, a store now reads itself daily, as far as 50 MiB/s for each disk allows, and never more slowly than before. A pass over 40 TB on 12 disks takes a day instead of a week, and one over 12 full disks of 18 TB four days.
+The expected loss to unseen rot falls in the same ratio. These times are computed, not measured, and `store.TestWithTwoCopiesTheScrubIsAsFastAsItsDisksCanSpare` checks the rates.
+What is left cannot be fixed with two copies: a disk that is lost before the next pass still takes the outputs whose other copy has rotted. [By our estimate](../three-copies.md), far more go to a second disk's failure during a repair.

@@ -14,8 +14,10 @@ import (
 	"example.org/tess/internal/control/archive"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
@@ -28,12 +30,12 @@ const mostShort = 100_000
 //
 // Reading the log's whole list is needed only if a store has been removed, or two have changed generation, since every object last had two copies.
 type auditor struct {
-	node      *node.Node
-	log       *replica.Replica
-	stores    *storeclient.Client
-	jobs      *archive.Archive
-	directory func() *api.Directory
-	wake      chan struct{}
+	node     *node.Node
+	log      *replica.Replica
+	stores   *storeclient.Client
+	jobs     *archive.Archive
+	registry func() *registry.State
+	wake     chan struct{}
 
 	mu      sync.Mutex
 	last    *audit
@@ -44,15 +46,21 @@ type auditor struct {
 type audit struct {
 	generations storeclient.Generations
 	lost        []storeclient.ID
-	single      []storeclient.ID
-	unlisted    int // those of either kind past mostShort
-	unread      int // volumes of jobs' records, whose outputs are therefore not counted
+	single      []storeclient.ID // or with all their copies at one site
+	unlisted    int              // those of either kind past mostShort
+	unread      int              // volumes of jobs' records, whose outputs are therefore not counted
 }
 
 func (a *audit) clean() bool { return len(a.lost)+len(a.single)+a.unlisted+a.unread == 0 }
 
-func newAuditor(n *node.Node, log *replica.Replica, stores *storeclient.Client, directory func() *api.Directory) *auditor {
-	return &auditor{node: n, log: log, stores: stores, directory: directory, wake: make(chan struct{}, 1), changed: make(chan struct{})}
+func newAuditor(n *node.Node, log *replica.Replica, stores *storeclient.Client, registry func() *registry.State) *auditor {
+	return &auditor{node: n, log: log, stores: stores, registry: registry, wake: make(chan struct{}, 1), changed: make(chan struct{})}
+}
+
+func (a *auditor) directory() *api.Directory { return a.registry().GetDirectory() }
+
+func (a *auditor) holds(ctx context.Context, stores []*api.Node, ids []storeclient.ID) map[string]storeclient.Holding {
+	return lasting(a.registry(), a.stores.Holds(ctx, a.token(), stores, ids))
 }
 
 func (a *auditor) token() string {
@@ -61,7 +69,7 @@ func (a *auditor) token() string {
 
 // inspect asks the stores how they stand at this moment.
 func (a *auditor) inspect(ctx context.Context, stores []*api.Node, r reading) storePoll {
-	return storePoll{stores, a.stores.Inspect(ctx, a.token(), stores, r.ticket, r.deep), r, roll(a.directory())}
+	return storePoll{stores, lasting(a.registry(), a.stores.Inspect(ctx, a.token(), stores, r.ticket, r.deep)), r, roll(a.directory())}
 }
 
 // result returns the audit of the poll's generations, or nil if there is none yet. It waits a moment for a short one.
@@ -223,22 +231,20 @@ func (a *auditor) countAll(ctx context.Context, p storePoll, into *audit) error 
 var errStoresChanged = errors.New("a store has stopped or changed its generation")
 
 func (a *auditor) count(ctx context.Context, p storePoll, ids []storeclient.ID, into *audit) error {
-	now := storePoll{stores: p.stores, roll: p.roll, answers: a.stores.Holds(ctx, a.token(), p.stores, ids)}
+	now := storePoll{stores: p.stores, roll: p.roll, answers: a.holds(ctx, p.stores, ids)}
 	if !maps.Equal(now.generations(), p.generations()) {
 		return errStoresChanged
 	}
 	for i, id := range ids {
-		copies := 0
-		for _, answer := range now.answers {
-			if answer.Has[i] {
-				copies++
-			}
-		}
+		holders := slices.DeleteFunc(slices.Clone(p.stores), func(n *api.Node) bool {
+			answer, answered := now.answers[n.GetName()]
+			return !answered || !answer.Has[i]
+		})
 		switch {
-		case copies >= 2:
-		case copies == 0 && len(into.lost) < mostShort:
+		case placement.Suffice(holders, p.stores):
+		case len(holders) == 0 && len(into.lost) < mostShort:
 			into.lost = append(into.lost, id)
-		case copies == 1 && len(into.single) < mostShort:
+		case len(holders) > 0 && len(into.single) < mostShort:
 			into.single = append(into.single, id)
 		default:
 			into.unlisted++

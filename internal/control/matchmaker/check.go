@@ -226,7 +226,7 @@ func (a *audit) problems() (problems []problem) {
 	if n := len(a.single); n > 0 {
 		// A store that still has a tombstone from before a restore counts as a copy, and can make no other.
 		const named = 5
-		add(checkSingleCopy, "%d committed outputs have one copy, such as %s. If that lasts after a restore, they were removed after the backup: remove them again",
+		add(checkSingleCopy, "%d committed outputs have one copy, or all at one site, such as %s. If that lasts after a restore, they were removed after the backup: remove them again",
 			n, strings.Join(storeclient.Keys(a.single[:min(n, named)]), ", "))
 	}
 	if a.unlisted > 0 {

@@ -14,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
@@ -24,7 +25,6 @@ type copies struct {
 	auditor   *auditor
 	directory func() *api.Directory
 	stalled   func() bool // whether the leader tells nothing for want of stores
-	registry  func() *registry.State
 	spare     spareTicket
 }
 
@@ -34,7 +34,7 @@ func (c *copies) poll(ctx context.Context, r reading) storePoll {
 	return c.auditor.inspect(ctx, c.directory().Servers(api.Role_ROLE_STORE, ""), r)
 }
 
-// mayRemove returns an error unless every object is known to have two copies on stores that answer and stay.
+// mayRemove returns an error unless every object is known to have copies that suffice, on stores that answer and stay.
 func (c *copies) mayRemove(ctx context.Context, name string) error {
 	var p storePoll
 	stalled := c.stalled()
@@ -75,11 +75,17 @@ func removalProblems(p storePoll, name string, stalled bool) []problem {
 	if up && answer.Standing != nil && answer.Standing.Lost > 0 {
 		problems = append(problems, problem{check: checkLost, text: "it has the last copies of objects that it cannot read"})
 	}
+	rest := slices.DeleteFunc(slices.Clone(p.stores), func(n *api.Node) bool { return n.GetName() == name })
+	sitesMatter := (up || !stalled) && !placement.OneSite(rest)
 	for _, store := range p.stores {
 		if status := p.answers[store.GetName()].Status(); status.GetSingleCopies() > 0 {
 			single := reported(store, status)[0]
 			single.counting = true // under load, each upload that is broken off leaves one for a moment
 			problems = append(problems, single)
+		}
+		if s := p.answers[store.GetName()].Standing; s != nil && s.AtOneSite > 0 && sitesMatter {
+			problems = append(problems, problem{check: checkSingleCopy, counting: true, text: fmt.Sprintf(
+				"store %s holds %d outputs whose other copies are all at one site: the stores of another site must be up, and have room", store.GetName(), s.AtOneSite)})
 		}
 	}
 	return problems
@@ -94,12 +100,12 @@ func (c *copies) receipts(nodes func() []*api.NodeState) *receipts.Checker {
 		Holds: func(ctx context.Context, stores []*api.Node, ids []storeclient.ID) map[string]storeclient.Holding {
 			ctx, cancel := context.WithTimeout(ctx, liveness.Patience(c.directory().Lease()))
 			defer cancel()
-			return lasting(c.registry(), c.auditor.stores.Holds(ctx, c.auditor.token(), stores, ids))
+			return c.auditor.holds(ctx, stores, ids)
 		},
 		AskThrough: func(ctx context.Context, stores []*api.Node, others []string, ids []storeclient.ID) map[string]storeclient.Holding {
 			ctx, cancel := context.WithTimeout(ctx, liveness.Patience(c.directory().Lease()))
 			defer cancel()
-			return lasting(c.registry(), c.auditor.stores.AskThrough(ctx, c.auditor.token(), stores, others, ids))
+			return lasting(c.auditor.registry(), c.auditor.stores.AskThrough(ctx, c.auditor.token(), stores, others, ids))
 		},
 	}
 }

@@ -139,3 +139,17 @@ func TestAStalledLeaderNeedsNoCountsToRemoveASilentStore(t *testing.T) {
 		}
 	}
 }
+
+// Bug 7003.
+func TestAStoreIsNotRemovedWhileOutputsWouldBeLeftAtOneSite(t *testing.T) {
+	for sites, refused := range map[string]bool{"x y z": true, "x y y": false} {
+		p := soundPoll()
+		for i, site := range strings.Fields(sites) {
+			p.stores[i].Site = site
+		}
+		p.answers["b"].Standing.AtOneSite = 1
+		if got := removalProblems(p, "a", false); strings.Contains(fmt.Sprint(got), "at one site") != refused {
+			t.Errorf("with stores at %s: %v", sites, got)
+		}
+	}
+}

@@ -108,8 +108,8 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 	path, h := members.Login(n.Dialer)
 	n.Mux.Handle(path, forward.leaderOnly(onceKept(tail, h)))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
-	auditor := newAuditor(n, log, stores, func() *api.Directory { return m.registry.State().GetDirectory() })
-	kept := &copies{auditor: auditor, directory: auditor.directory, stalled: tail.Unkept, registry: m.registry.State}
+	auditor := newAuditor(n, log, stores, m.registry.State)
+	kept := &copies{auditor: auditor, directory: auditor.directory, stalled: tail.Unkept}
 	receipts := kept.receipts(members.Nodes)
 	jobs := archive.New(ctx, n, log, toStores, receipts)
 	auditor.jobs = jobs

@@ -4,7 +4,8 @@
 //
 // A store stands in a region, or at the centre. Copies go to the nearest stores that are at two sites, and among equally near ones by the object's name.
 //
-// An object commits only when two sites hold it (Suffice). Whether a site can be reached plays no part in that: one that is cut off or down
+// An object is safe only when two sites hold it (Suffice). That one rule decides a commit, the dropping of a copy, a store's removal and the check.
+// Whether a site can be reached plays no part in that: one that is cut off or down
 // is waited for, since the site that is left may be lost next. Only the list of stores can make one site enough, by having no other.
 package placement
 
@@ -45,8 +46,8 @@ func Of(d *api.Directory) Policy {
 	for _, n := range all(d) {
 		if n.GetVocabulary() < keepsUsual {
 			return Policy{Copies: Least}
-		} else if host, _, _ := net.SplitHostPort(n.GetAddress()); !n.GetDraining() {
-			machines[host] = true
+		} else if !n.GetDraining() {
+			machines[machine(n)] = true
 		}
 	}
 	return Policy{Copies: min(max(len(machines), Least), Usual)}
@@ -121,18 +122,18 @@ func Regions(d *api.Directory, holders ...string) (regions []string) {
 // Partners returns the other stores for the copies of an object that one has: those at other sites first, draining ones last.
 func Partners(d *api.Directory, holder *api.Node, object string) []*api.Node {
 	others := slices.DeleteFunc(all(d), func(n *api.Node) bool { return n.GetName() == holder.GetName() })
-	return rank(others, holder.GetRegion(), object, (*api.Node).GetDraining, func(n *api.Node) bool { return site(n) == site(holder) })
+	return rank(others, holder.GetRegion(), object, (*api.Node).GetDraining, func(n *api.Node) bool { return together(n, holder) })
 }
 
 // Elsewhere returns those of some stores that are at another site than a holder.
 func Elsewhere(stores []*api.Node, holder *api.Node) []*api.Node {
-	return slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return site(n) == site(holder) })
+	return slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return together(n, holder) })
 }
 
 // OneSite reports whether those of a grid's stores that stay are all at one site.
 func OneSite(stores []*api.Node) bool { return !Apart(Staying(stores)) }
 
-// Suffice reports whether copies on some of a grid's stores let an object commit.
+// Suffice reports whether copies on some of a grid's stores keep an object safe.
 func Suffice(holders, stores []*api.Node) bool {
 	return Apart(holders) || len(holders) >= Least && OneSite(stores)
 }
@@ -156,7 +157,7 @@ func Exposure(stores []*api.Node) string {
 	case !Apart(staying):
 		return "all the stores are at site " + site(staying[0]) + ", so outputs commit there alone and would be lost with it: add a store at another site"
 	case len(unplaced) > 0:
-		return "the token of store " + unplaced[0].GetName() + " names no site, so it is taken to be at one of its own: if it shares a site with another store, start it with a token that has --site"
+		return "the token of store " + unplaced[0].GetName() + " names no site, so its machine is taken to be one: if it shares a site with a store on another machine, start it with a token that has --site"
 	}
 	return ""
 }
@@ -175,12 +176,28 @@ func Staying(stores []*api.Node) []*api.Node {
 	return slices.DeleteFunc(slices.Clone(stores), (*api.Node).GetDraining)
 }
 
-// site takes stores with no stated site to be apart.
-func site(n *api.Node) string { return cmp.Or(n.GetSite(), "store "+n.GetName()) }
+func machine(n *api.Node) string {
+	host, _, _ := net.SplitHostPort(n.GetAddress())
+	return host
+}
+
+// site takes the machine of a store with no stated site for one.
+func site(n *api.Node) string { return cmp.Or(n.GetSite(), machine(n), "store "+n.GetName()) }
+
+// together reports whether two stores are at one site. One that names none is at that of any other on its machine.
+func together(a, b *api.Node) bool {
+	unplaced := a.GetSite() == "" || b.GetSite() == ""
+	return site(a) == site(b) || unplaced && machine(a) != "" && machine(a) == machine(b)
+}
 
 // Apart reports whether some stores are at more than one site.
 func Apart(stores []*api.Node) bool {
-	return slices.ContainsFunc(stores, func(n *api.Node) bool { return site(n) != site(stores[0]) })
+	for i, a := range stores {
+		if slices.ContainsFunc(stores[:i], func(b *api.Node) bool { return !together(a, b) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // Among reports whether a store is one of some.
@@ -193,7 +210,7 @@ func (p Policy) Adds(holders []*api.Node, store *api.Node) bool {
 	if store.GetDraining() || Among(holders, store) {
 		return false
 	}
-	return len(holders) < p.Copies || !Apart(holders) && site(store) != site(holders[0])
+	return len(holders) < p.Copies || !Apart(holders) && Apart(append(slices.Clip(holders), store))
 }
 
 // Keepers returns those of an object's holders, which all stay, whose copies are wanted. They are where an upload from its Home would have put it,
@@ -203,7 +220,7 @@ func (p Policy) Keepers(holders []*api.Node, home, object string) []*api.Node {
 		return holders
 	}
 	ranked := rank(holders, home, object)
-	if i := slices.IndexFunc(ranked, func(n *api.Node) bool { return site(n) != site(ranked[0]) }); i > 1 {
+	if i := slices.IndexFunc(ranked, func(n *api.Node) bool { return !together(n, ranked[0]) }); i > 1 {
 		elsewhere := ranked[i]
 		ranked = slices.Insert(slices.Delete(ranked, i, i+1), 1, elsewhere)
 	}
@@ -230,10 +247,10 @@ func Exiles(d *api.Directory, home, name string, keepers []string) bool {
 	return atHome(name) && !slices.ContainsFunc(keepers, atHome)
 }
 
-// Surplus reports whether a store's copy adds nothing to those of some other stores.
+// Surplus reports whether a store's copy adds nothing to those of some other stores, which Suffice without it.
 func Surplus(d *api.Directory, name string, keepers []string) bool {
 	stores := Staying(all(d))
 	store := d.Node(name)
 	others := slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return n.GetName() == name || !slices.Contains(keepers, n.GetName()) })
-	return Among(stores, store) && !Of(d).Adds(others, store)
+	return Among(stores, store) && Suffice(others, stores) && !Of(d).Adds(others, store)
 }

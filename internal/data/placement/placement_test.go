@@ -43,7 +43,7 @@ func TestRepairAndDroppingAgree(t *testing.T) {
 				t.Fatalf("%v of %v keep %s", keepers, holders, object)
 			}
 			for _, n := range holders {
-				if kept := Among(keepers, n); Surplus(d, n.GetName(), names(keepers)) == kept || p.Adds(keepers, n) {
+				if kept := Among(keepers, n) || !Suffice(keepers, d.GetNodes()); Surplus(d, n.GetName(), names(keepers)) == kept || p.Adds(keepers, n) {
 					t.Fatalf("%v of %v keep %s, and the rules differ on %v", keepers, holders, object, n)
 				}
 			}

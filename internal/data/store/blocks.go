@@ -75,8 +75,10 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	if err == nil {
 		err = s.sendMember(m, req, out)
 	}
-	if errors.Is(err, packs.ErrNotFound) {
-		err = shelf{s}.sendRecalled(ctx, file, req, out)
+	if errors.Is(err, packs.ErrNotFound) || errors.Is(err, packs.ErrUnreadable) { // a tombstone overrules whatever a disk that is out may have
+		if dead, _ := s.disk.Deleted(file.GetObject()); dead {
+			err = shelf{s}.sendRecalled(ctx, file, req, out)
+		}
 	}
 	if errors.Is(err, packs.ErrNotFound) {
 		return fmt.Errorf("%s has no good copy of %s in %s: %w", s.Name, file.GetPath(), file.GetObject(), content.ErrUnavailable)

@@ -48,7 +48,7 @@ type shipment struct {
 
 // self is this store as placement sees it.
 func (s *server) self() *api.Node {
-	return &api.Node{Name: s.Name, Region: s.Region, Site: s.site(), Draining: s.draining()}
+	return &api.Node{Name: s.Name, Region: s.Region, Site: s.site(), Address: s.Directory().Node(s.Name).GetAddress(), Draining: s.draining()}
 }
 
 // site goes by the directory, since a store whose folder is full cannot start again when it is given another.
@@ -218,4 +218,9 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 		}
 	}
 	return []byte(s.receipt(id, m, holdings)), nil
+}
+
+// suffice is placement.Suffice among the stores as this one knows them.
+func (s *server) suffice(holders []*api.Node) bool {
+	return placement.Suffice(holders, s.Directory().Servers(api.Role_ROLE_STORE, ""))
 }

@@ -116,7 +116,7 @@ func (s *server) standing() *storeclient.Standing {
 		standing.Audited = *audited
 	}
 	standing.Revived = s.revivals.Load() > 0 && standing.Audited[s.Name] != s.generation()
-	standing.Status = s.status()
+	standing.AtOneSite, standing.Status = s.backlog.counts()[secondSite], s.status()
 	s.Amend(standing.Status)
 	return standing
 }

@@ -41,7 +41,7 @@ func (s *server) watchDamage(ctx context.Context) error {
 }
 
 // findLost has the other stores replace the copies that were bad here, and notes the objects that none has. The bad
-// bytes are kept until the object has been replaced here or two other stores have read theirs, since one other copy may be bad too.
+// bytes are kept until the object has been replaced here or other stores have read copies that suffice, since one other copy may be bad too.
 // Until then they are read again each time, since what failed may have been only the reading.
 func (s *server) findLost(ctx context.Context) error {
 	caughtUp, found := s.caughtUp.Load(), &damage{losses: s.disk.Losses()}
@@ -61,7 +61,7 @@ func (s *server) findLost(ctx context.Context) error {
 				answer, ok := answers[peer.GetName()]
 				return !ok || !answer.Has[i]
 			})
-			if here || s.wholeOnTwo(ctx, placement.Staying(elsewhere), id) {
+			if here || s.wholeElsewhere(ctx, placement.Staying(elsewhere), id) {
 				err = errors.Join(err, s.disk.Forget(id))
 				continue
 			}
@@ -83,12 +83,14 @@ func (s *server) findLost(ctx context.Context) error {
 	return err
 }
 
-func (s *server) wholeOnTwo(ctx context.Context, holders []*api.Node, id packs.ID) bool {
-	whole := 0
-	for ; whole < placement.Least && whole+len(holders) >= placement.Least; holders = holders[1:] {
-		whole += len(s.client.Verify(ctx, s.Token(auth.Store), holders[0], []packs.ID{id}))
+func (s *server) wholeElsewhere(ctx context.Context, holders []*api.Node, id packs.ID) bool {
+	var whole []*api.Node
+	for ; !s.suffice(whole) && s.suffice(slices.Concat(whole, holders)); holders = holders[1:] {
+		if len(s.client.Verify(ctx, s.Token(auth.Store), holders[0], []packs.ID{id})) > 0 {
+			whole = append(whole, holders[0])
+		}
 	}
-	return whole == placement.Least
+	return s.suffice(whole)
 }
 
 func (d *damage) problem() string {

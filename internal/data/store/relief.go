@@ -61,7 +61,7 @@ func (r *relief) offer(ctx context.Context, o packs.Object, holders []*api.Node)
 	}
 	for _, peer := range s.partners(o.Key) {
 		keepers := append(slices.Clip(others), peer)
-		if r.room[peer.GetName()] < max(o.Size, 1) || placement.Among(others, peer) || r.view.policy.Adds(keepers, s.self()) {
+		if r.room[peer.GetName()] < max(o.Size, 1) || placement.Among(others, peer) || r.view.policy.Adds(keepers, s.self()) || !s.suffice(keepers) {
 			continue
 		}
 		r.excess, r.room[peer.GetName()] = r.excess-o.Size, r.room[peer.GetName()]-o.Size

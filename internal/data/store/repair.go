@@ -248,7 +248,8 @@ func (s *server) poll(ctx context.Context, v *view, peers []*api.Node, ids []pac
 
 // tally takes some stores' answers about n objects, and the places of those that were being uploaded here before it asked.
 func (s *server) tally(v *view, peers []*api.Node, answers map[string]storeclient.Holding, n int, uploading []int) []holding {
-	found, self := make([]holding, n), &api.Node{Name: s.Name, Region: s.Region, Site: s.site()}
+	found, self := make([]holding, n), s.self()
+	self.Draining = false // the view says whether it counts
 	for i := range found {
 		h := &found[i]
 		h.uploading = slices.Contains(uploading, i)
@@ -306,7 +307,7 @@ func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left
 		case !r.wants(h.staying, r.view.up):
 			done(i, r.left(id, h.staying, nil))
 		case !claimed[id]:
-			done(i, &entry{id: id, lack: lackOf(h.staying), due: time.Now().Add(retryAfter)})
+			done(i, &entry{id: id, lack: r.lackOf(h.staying), due: time.Now().Add(retryAfter)})
 		default:
 			delete(claimed, id)
 			r.copies.Go(func() error {
@@ -408,25 +409,22 @@ func (r repair) copyTo(ctx context.Context, peer *api.Node, others []*api.Node, 
 	return r.signer(receipt), err
 }
 
-// left returns an object's entry for the backlog, or nil if only a change of view could give it better copies.
+// left returns an object's entry for the backlog, or nil if its copies suffice, and only a change of view could give it better ones.
 func (r repair) left(id packs.ID, holders []*api.Node, failure error) *entry {
 	r.noteSurplus(id, holders)
-	e := &entry{id: id, lack: lackOf(holders), due: time.Now().Add(retryAfter)}
-	if e.lack != secondCopy && (failure == nil && !r.view.inGrace() || !r.wants(holders, r.view.others)) {
+	e := &entry{id: id, lack: r.lackOf(holders), due: time.Now().Add(retryAfter)}
+	if e.lack == furtherCopy && (failure == nil && !r.view.inGrace() || !r.wants(holders, r.view.others)) {
 		return nil
-	}
-	if e.lack == secondSite && len(holders) < r.view.policy.Copies {
-		e.lack = furtherCopy // the stores may all be at one site
 	}
 	return e
 }
 
 // lackOf says what some holders lack, if they lack anything.
-func lackOf(holders []*api.Node) lack {
+func (s *server) lackOf(holders []*api.Node) lack {
 	switch {
 	case len(holders) < placement.Least:
 		return secondCopy
-	case !placement.Apart(holders):
+	case !s.suffice(holders):
 		return secondSite
 	}
 	return furtherCopy
@@ -441,7 +439,7 @@ func (s *server) completeCopies(ctx context.Context, id packs.ID, size int64, ho
 	case v == nil || v.policy != policy:
 		s.backlog.add(entry{id: id, lack: unknown})
 	case s.needsLink(policy, holders) && !s.crossings.Clear(s.Region, size): // it would be given up half sent, and its sender would look for a faster store
-		s.backlog.add(entry{id: id, lack: lackOf(placement.Staying(holders))})
+		s.backlog.add(entry{id: id, lack: s.lackOf(placement.Staying(holders))})
 	default:
 		const bytesPerS = 20e6
 		ctx, giveUp := context.WithCancel(ctx)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/platform/dial"
 )
@@ -21,6 +22,8 @@ const (
 	// By default a pass takes no longer than this, however large the store, and a small store's is at leastScrubRate.
 	scrubPass      = 7 * 24 * time.Hour
 	leastScrubRate = 50 << 20
+	// With two copies, rot that is unseen leaves one. So a pass takes only this long, as far as leastScrubRate for each disk allows.
+	hurriedPass = 24 * time.Hour
 	// A small object costs the scrub as much as this many bytes, which bounds its seeks too.
 	leastScrubCost = 32 << 10
 	scrubBurst     = 1 << 20
@@ -32,7 +35,15 @@ const (
 func scrubCost(u packs.Usage) int64 { return max(u.Bytes, u.Objects*leastScrubCost) }
 
 func (s *server) scrubRate(u packs.Usage) int64 {
-	return cmp.Or(s.cfg.ScrubRate, max(leastScrubRate, scrubCost(u)/int64(scrubPass.Seconds())))
+	return cmp.Or(s.cfg.ScrubRate, usualScrubRate(u, len(s.cfg.Disks), placement.Of(s.Directory())))
+}
+
+func usualScrubRate(u packs.Usage, disks int, policy placement.Policy) int64 {
+	rate := max(leastScrubRate, scrubCost(u)/int64(scrubPass.Seconds()))
+	if policy.Copies > placement.Least {
+		return rate
+	}
+	return max(rate, min(scrubCost(u)/int64(hurriedPass.Seconds()), int64(disks)*leastScrubRate))
 }
 
 // scrub reads every object over and over. Once a bad one is dropped, the other holder is asked to send it again.

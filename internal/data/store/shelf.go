@@ -42,11 +42,8 @@ func (h shelf) open(ctx context.Context, id packs.ID, waits func() (done func())
 
 func (h shelf) Suspect(id packs.ID) { _ = h.s.disk.Check(id, unpaced) } // which drops a bad copy
 
-// sendRecalled is sendMember for a file that is only at a destination. Any other is packs.ErrNotFound.
+// sendRecalled is sendMember for a file whose object has a tombstone. One that is at no destination is packs.ErrNotFound.
 func (h shelf) sendRecalled(ctx context.Context, file *api.File, req content.Request, out *content.Sender) (err error) {
-	if dead, _ := h.s.disk.Deleted(file.GetObject()); !dead {
-		return packs.ErrNotFound
-	}
 	defer func() {
 		if errors.Is(err, courier.ErrNowhere) {
 			err = packs.ErrNotFound

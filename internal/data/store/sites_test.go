@@ -60,3 +60,23 @@ func TestOneSiteIsEnoughOnceTheOthersStoresAreDrained(t *testing.T) {
 	check(t, err)
 	g.mustRead(g.putMany(1, 10))
 }
+
+// Bug 7003. The third site is away, so nothing can take the place of the draining store's copies.
+func TestCopiesThatStayAtOneSiteAreCountedThoughNoStoreCanMendThem(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, Config{}, "s0", "s0", "s1", "s2")
+	g.stores[3].stop()
+	all := g.putMany(1, 10)
+	_, err := g.Registry.SetNodeState(t.Context(), &api.SetNodeStateRequest{Name: g.stores[2].Name, State: api.SetNodeStateRequest_STATE_DRAINING})
+	check(t, err)
+	s := g.stores[0]
+	atOneSite := func(n int) func() bool {
+		return func() bool {
+			standing := g.client.Holds(t.Context(), s.Token(auth.Store), []*api.Node{g.Directory().Node(s.Name)}, nil)[s.Name].Standing
+			return standing != nil && standing.Surveyed != nil && len(standing.Draining) == 1 && standing.AtOneSite == n
+		}
+	}
+	waittest.Until(t, "the count", atOneSite(len(all)))
+	g.start(g.stores[3])
+	waittest.Until(t, "the repair", atOneSite(0))
+}

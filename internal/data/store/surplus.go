@@ -17,7 +17,8 @@ import (
 // Repair around a store that then returns leaves more copies than are wanted. A store drops one of its own in four steps:
 //
 //  1. It stops answering for the copy, so that from now on nobody counts it.
-//  2. The stores that are to keep the object read their copies through. One that has taken step 1 itself says no.
+//  2. The stores that are to keep the object read their copies through. One that has taken step 1 itself says no, and so does one
+//     that no leader has admitted since it started: it may be running from an old folder under its mount.
 //  3. The leader checks those stores against the logged directory and settings, and logs the decision.
 //  4. It deletes the copy, unless the object has been sent to it again since step 1.
 //
@@ -150,7 +151,7 @@ func (s *server) shed(ctx context.Context, v *view, objects []packs.Object, reli
 	for _, i := range needed {
 		relief.offer(ctx, objects[i], holders[i].staying)
 	}
-	found = append(found, relief.wait()...)
+	found = slices.DeleteFunc(append(found, relief.wait()...), func(c surplus) bool { return !s.suffice(c.keepers) })
 	for _, c := range found {
 		s.leaving.ids.Store(c.id, true)
 	}
@@ -209,7 +210,7 @@ func (s *server) proveSurplus(ctx context.Context, v *view, found []surplus) []s
 
 // vouchesFor is a keeper's part. It looks at the mark before the disk: a copy is marked before it is deleted, and unmarked after.
 func (s *server) vouchesFor(id packs.ID, wrap func(io.Reader) io.Reader) bool {
-	return !s.leaving.has(id) && !s.draining() && s.disk.Check(id, wrap) == nil
+	return s.Admitted() && !s.leaving.has(id) && !s.draining() && s.disk.Check(id, wrap) == nil
 }
 
 func (s *server) askToDrop(ctx context.Context, copies []surplus) error {

@@ -311,3 +311,34 @@ func TestACopyMadeWhileAStoreRestartsIsCountedAgainOnceItIsBack(t *testing.T) {
 	g.start(keepers[1])
 	g.awaitCopies(2, all)
 }
+
+// Bug 6207. Only a leader can tell that it has not started from an old folder under its mount.
+func TestAStoreVouchesForNothingUntilALeaderHasAdmittedIt(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, patient(Config{}), "s0", "s1")
+	stored, s := g.putMany(1, 1)[0], g.stores[0]
+	s.stop()
+	n, cut := g.Join(g.Directory().Node(s.Name), s.Dir), &cutOff{}
+	cut.RoundTripper, n.Control.Transport = n.Control.Transport, cut
+	g.Run(n, func(ctx context.Context) error { return Run(ctx, n, g.cfg) })
+	token, store := g.stores[1].Token(auth.Store), g.Directory().Node(s.Name)
+	ids := []packs.ID{{Key: stored.Object, Hash: parcel.HashFrom(stored.ManifestHash)}}
+	waittest.Until(t, "its answer", func() bool { return len(g.client.Holds(t.Context(), token, []*api.Node{store}, ids)) == 1 })
+	if len(g.client.Verify(t.Context(), token, store, ids)) > 0 {
+		t.Error("it vouches for its copy")
+	}
+	cut.healed.Store(true)
+	waittest.Until(t, "its word", func() bool { return len(g.client.Verify(t.Context(), token, store, ids)) > 0 })
+}
+
+type cutOff struct {
+	http.RoundTripper
+	healed atomic.Bool
+}
+
+func (c *cutOff) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !c.healed.Load() {
+		return nil, errors.New("it cannot call out")
+	}
+	return c.RoundTripper.RoundTrip(r)
+}

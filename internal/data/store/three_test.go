@@ -46,7 +46,7 @@ func TestAThirdCopyCrossesNoLinkThatItNeedNot(t *testing.T) {
 
 func TestTheScrubOfAnyStoreTakesAWeekAtMost(t *testing.T) {
 	for _, u := range []packs.Usage{{Bytes: 1e9}, {Bytes: 100e12}, {Bytes: 2e15}, {Bytes: 1e12, Objects: 5e9}} {
-		if days := max(u.Bytes, u.Objects*leastScrubCost) / new(server).scrubRate(u) / 86400; days > 7 {
+		if days := max(u.Bytes, u.Objects*leastScrubCost) / usualScrubRate(u, 0, placement.Policy{Copies: placement.Usual}) / 86400; days > 7 {
 			t.Errorf("%+v takes %d days", u, days)
 		}
 	}
@@ -65,4 +65,13 @@ func TestAnOutputOfARegionWithOneStoreCrossesItsLinkOnce(t *testing.T) {
 		t.Errorf("the region's store sent %.0f bytes for an output of %d", passed, size)
 	}
 	waittest.Until(t, "the third copy", func() bool { return len(g.holders(stored)) == 3 })
+}
+
+// Bug 104.
+func TestWithTwoCopiesTheScrubIsAsFastAsItsDisksCanSpare(t *testing.T) {
+	for bytes, days := range map[int64]int64{1e12: 0, 40e12: 1, 220e12: 4, 2e15: 7} {
+		if got := bytes / usualScrubRate(packs.Usage{Bytes: bytes}, 12, placement.Policy{Copies: placement.Least}) / 86000; got != days {
+			t.Errorf("%d bytes on 12 disks take %d days, not %d", bytes, got, days)
+		}
+	}
 }

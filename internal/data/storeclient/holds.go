@@ -79,6 +79,8 @@ type Standing struct {
 	Copies   int         `json:"copies"` // that it counted for
 	Lost     int         `json:"lost"`   // objects whose copy it dropped and that no other store has
 	Missed   []ID        `json:"missed"` // up to HoldsBatch of the objects whose copy it dropped and that are not on two others
+	// AtOneSite counts the objects that have two copies or more, and lack one at a second site.
+	AtOneSite int `json:"at_one_site,omitempty"`
 	// Read says that it has read its copies for the ticket of Inspect.
 	Read bool `json:"read"`
 	// OnlyProbed qualifies Read: it has too many copies, and has read none.

@@ -56,7 +56,7 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	if err != nil {
 		return fmt.Errorf("join the grid: %w", err)
 	}
-	if req.Folder.GetMade() {
+	if n.admitted.Store(true); req.Folder.GetMade() {
 		defer n.spendMark()
 	}
 	if fallback && slices.EqualFunc(grant.GetKeys(), n.current.Load().identity.Grant.Keys, func(a, b *api.Key) bool { return proto.Equal(a, b) }) {

@@ -69,8 +69,9 @@ type Node struct {
 	saver          saver // of the identity
 	capacity       int64
 	found          *api.ServerFolder // of a store, at its start
-	alias          string            // the host's name in Options.Listen, if it has one
-	displacedSince time.Time         // of the watch loop
+	admitted       atomic.Bool
+	alias          string    // the host's name in Options.Listen, if it has one
+	displacedSince time.Time // of the watch loop
 	displacements  atomic.Uint64
 	reach          reach
 	polls          polls

@@ -32,6 +32,9 @@ func (n *Node) FolderNow() *api.ServerFolder {
 	return now
 }
 
+// Admitted reports whether a leader has let this process run where it has found its folder.
+func (n *Node) Admitted() bool { return n.admitted.Load() }
+
 func (n *Node) spendMark() {
 	if err := folder.Unmark(n.Folder.Via(n.Dir)); err != nil {
 		n.Log.Warn("cannot remove the mark of `tess store init`", "error", n.Folder.Plain(err))
