@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -75,20 +76,31 @@ func (r *relay) hand(p *poll) []*api.Binding {
 // watch serves the requests that were waiting when the leader fell silent, or when a job or a pilot became free again.
 func (r *relay) watch(ctx context.Context) error {
 	for sleep(ctx, r.node.Directory().Lease()/looksPerLease, nil) {
+		var waiting []*poll
 		r.mu.Lock()
 		if r.silent() && r.ledger.Opened() {
 			r.ledger.Expire(r.leases())
-			for _, p := range r.polls {
-				if !p.alone() {
-					r.answer(p, &api.SyncResponse{})
-				} else if handouts := r.hand(p); len(handouts) > 0 {
-					r.answer(p, &api.SyncResponse{Handouts: handouts})
-				}
-			}
+			waiting = slices.Collect(maps.Values(r.polls))
 		}
 		r.mu.Unlock()
+		for _, p := range waiting {
+			r.mu.Lock() // for one at a time, so that new requests go between them
+			r.lookAgain(p)
+			r.mu.Unlock()
+		}
 	}
 	return ctx.Err()
+}
+
+func (r *relay) lookAgain(p *poll) {
+	if !r.silent() || r.polls[p.ask.GetRequest().GetIncarnation()] != p {
+		return
+	}
+	if !p.alone() {
+		r.answer(p, &api.SyncResponse{})
+	} else if handouts := r.hand(p); len(handouts) > 0 {
+		r.answer(p, &api.SyncResponse{Handouts: handouts})
+	}
 }
 
 // alone reports whether the request is for the relay only. It may leave out reports, so no leader must see it.

@@ -2,13 +2,13 @@ package stock
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/api/resource"
 	"example.org/tess/internal/control/queue"
 )
 
@@ -24,22 +24,36 @@ type Post struct {
 
 // The counter has the tickets in the order in which they go out. Users take turns, by the cores that each has been handed.
 // Each relay first gives its own share, from a task's last job down, since the leader begins at the other end.
+// Most requests come from pilots that nothing fits, so those are answered from earlier misses, with no search.
 type counter struct {
 	rank, of int
 	lanes    []*lane
-	byTask   map[uint64]*lane
-	served   map[string]*int // by user
+	byKind   map[kind]*lane
+	served   map[string]*int  // by user
+	rests    map[uint64]*rest // by task
+	misses   map[machine][]miss
 }
 
-// A lane has one task's jobs, the next one last. Some may have been taken meanwhile.
+// A kind is those of a task's jobs that the same pilots admit.
+type kind struct {
+	task   uint64
+	tags   string
+	steady bool
+}
+
+// A lane has the jobs of one kind, the next one last. Some may have been taken meanwhile.
 type lane struct {
-	shares [2][]jobID // this relay's, and the others'
+	like   *api.Ticket // any of them
+	least  amounts     // that any of them needs
+	shares [2][]place  // this relay's, and the others'
 	served *int
-	rest   rest
+	rest   *rest
 }
 
-// lookAhead is how many of a lane's jobs are tried for a pilot. Most tasks' jobs differ only in their disk.
-const lookAhead = 8
+type place struct {
+	job   jobID
+	needs amounts
+}
 
 // A rest keeps a broken machine or task from using up the stock. It is twice as long after each failure that follows one.
 type rest struct {
@@ -67,8 +81,12 @@ func (l *Ledger) judge(now float64, p *pilot, r *api.Report) {
 	if r.GetOutcome() != api.Outcome_OUTCOME_STOPPED { // then it lacked an input, as it would on any machine
 		p.rest.note(now, failed)
 	}
-	if c := l.counter; c != nil && c.byTask[r.GetId().GetTask()] != nil {
-		c.byTask[r.GetId().GetTask()].rest.note(now, failed)
+	if c := l.counter; c != nil && c.rests[r.GetId().GetTask()] != nil {
+		rest := c.rests[r.GetId().GetTask()]
+		if !failed && now < rest.until {
+			clear(c.misses)
+		}
+		rest.note(now, failed)
 	}
 }
 
@@ -87,20 +105,36 @@ func (l *Ledger) putBack(job jobID) {
 	if c == nil || l.available(job) == nil {
 		return
 	}
-	if c.byTask[job.task] == nil {
-		user := l.tickets[job].GetUser()
-		if c.served[user] == nil {
-			c.served[user] = new(int)
-		}
-		c.byTask[job.task] = &lane{served: c.served[user]}
-		c.lanes = append(c.lanes, c.byTask[job.task])
+	t := l.tickets[job]
+	lane, needs := c.laneOf(t), needsOf(t)
+	for i, need := range needs {
+		lane.least[i] = min(lane.least[i], need)
 	}
-	share := &c.byTask[job.task].shares[min(1, (job.task+uint64(job.job)+uint64(c.rank))%uint64(c.of))]
-	*share = append(*share, job)
+	share := &lane.shares[min(1, (job.task+uint64(job.job)+uint64(c.rank))%uint64(c.of))]
+	*share = append(*share, place{job, needs})
+	clear(c.misses)
+}
+
+func (c *counter) laneOf(t *api.Ticket) *lane {
+	k := kind{t.GetId().GetTask(), joined(t.GetNeeds().GetTags()), t.GetSteady()}
+	if c.byKind[k] == nil {
+		if c.served[t.GetUser()] == nil {
+			c.served[t.GetUser()] = new(int)
+		}
+		if c.rests[k.task] == nil {
+			c.rests[k.task] = &rest{}
+		}
+		c.byKind[k] = &lane{like: t, least: needsOf(t), served: c.served[t.GetUser()], rest: c.rests[k.task]}
+		c.lanes = append(c.lanes, c.byKind[k])
+	}
+	return c.byKind[k]
 }
 
 func (l *Ledger) openCounter(post Post) {
-	l.counter = &counter{rank: max(post.Rank, 0), of: max(post.Of, 1), byTask: map[uint64]*lane{}, served: map[string]*int{}}
+	l.counter = &counter{
+		rank: max(post.Rank, 0), of: max(post.Of, 1),
+		byKind: map[kind]*lane{}, served: map[string]*int{}, rests: map[uint64]*rest{}, misses: map[machine][]miss{},
+	}
 	for _, job := range slices.SortedFunc(maps.Keys(l.tickets), jobID.compare) {
 		l.putBack(job)
 	}
@@ -125,10 +159,12 @@ func (l *Ledger) Hand(now float64, ask *api.Ask, post Post) (handouts []*api.Bin
 	if l.counter == nil {
 		l.openCounter(post)
 	}
-	for free := req.GetLocal().GetFree().Vector(); free.Cores > 0 && l.sightings < maxSightings; {
-		t := l.next(now, func(t *api.Ticket) bool {
-			return fits(t, ask, free) && (!limited || t.GetNeeds().GetTimeS() <= left.Seconds())
-		})
+	seconds := math.Inf(1)
+	if limited {
+		seconds = left.Seconds()
+	}
+	for o := offerOf(ask, seconds); o.hasCore() && l.sightings < maxSightings; {
+		t := l.next(now, o)
 		if t == nil {
 			break
 		}
@@ -142,53 +178,54 @@ func (l *Ledger) Hand(now float64, ask *api.Ask, post Post) (handouts []*api.Bin
 		}
 		l.apply(&api.LedgerEntry{Seen: SightingOf(ask, &api.Report{Id: b.GetId(), Usage: &api.Usage{StartedMs: post.NowMs}})})
 		l.find(b.GetId()).unheard = true
-		handouts, p.running, free = append(handouts, b), append(p.running, b.GetId()), free.Plus(-1, t.GetNeeds().Takes())
+		handouts, p.running = append(handouts, b), append(p.running, b.GetId())
+		o.take(needsOf(t))
 	}
 	return handouts
 }
 
-func (l *Ledger) next(now float64, fits func(*api.Ticket) bool) (best *api.Ticket) {
+func (l *Ledger) next(now float64, o *offer) (best *api.Ticket) {
+	c, proof := l.counter, newMiss()
+	known := c.misses[o.machine]
+	if slices.ContainsFunc(known, func(m miss) bool { return m.covers(now, &o.room) }) {
+		return nil
+	}
+	l.searches++
 	var from *lane
 	for share := 0; share < 2 && best == nil; share++ {
-		for _, lane := range l.counter.lanes {
-			if now < lane.rest.until || from != nil && *from.served <= *lane.served {
-				continue
-			}
-			if t := l.first(&lane.shares[share], fits); t != nil {
-				best, from = t, lane
+		for _, lane := range c.lanes {
+			switch {
+			case len(lane.shares[share]) == 0, from != nil && *from.served <= *lane.served:
+			case proof.excludes(&lane.least, &o.room), !o.admits(lane.like):
+			case now < lane.rest.until:
+				proof.until = min(proof.until, lane.rest.until)
+			default:
+				if t := l.first(&lane.shares[share], o, &proof); t != nil {
+					best, from = t, lane
+				}
 			}
 		}
 	}
-	if best != nil {
-		*from.served += best.GetNeeds().Takes().Cores
+	if best == nil {
+		c.misses[o.machine] = append(known[max(0, len(known)+1-mostMisses):], proof)
+		return nil
 	}
+	*from.served += best.GetNeeds().Takes().Cores
 	return best
 }
 
 // first also clears away the jobs that it finds taken.
-func (l *Ledger) first(share *[]jobID, fits func(*api.Ticket) bool) *api.Ticket {
-	for i := len(*share) - 1; i >= max(0, len(*share)-lookAhead); i-- {
-		if t := l.available((*share)[i]); t == nil {
-			*share = slices.Delete(*share, i, i+1)
-		} else if fits(t) {
+func (l *Ledger) first(share *[]place, o *offer, proof *miss) *api.Ticket {
+	for i := len(*share) - 1; i >= 0; i-- {
+		if proof.excludes(&(*share)[i].needs, &o.room) {
+			continue
+		}
+		if t := l.available((*share)[i].job); t != nil {
 			return t
 		}
+		*share = slices.Delete(*share, i, i+1)
 	}
 	return nil
-}
-
-func fits(t *api.Ticket, ask *api.Ask, free resource.Vector) bool {
-	req, only := ask.GetRequest(), ask.GetPilot().GetOnlyUser()
-	m := req.GetMachine()
-	lacks := func(tag string) bool {
-		if sites := api.TagSites(tag); sites != nil {
-			return !slices.Contains(sites, ask.GetPilot().GetSite())
-		}
-		return !slices.Contains(m.GetTags(), tag)
-	}
-	return t.GetNeeds().Takes().Within(free) && t.GetMachineDiskBytes() <= m.GetTotal().GetDiskBytes() &&
-		(req.TimeLeftS == nil || t.GetNeeds().GetTimeS() <= req.GetTimeLeftS()) && (!t.GetSteady() || !m.GetReclaimable()) &&
-		(only == t.GetUser() || only == "" && (!m.GetOneUser() || req.GetUser() == t.GetUser())) && !slices.ContainsFunc(t.GetNeeds().GetTags(), lacks)
 }
 
 // bind makes a handout of a ticket. It goes on from the saves of those before it.

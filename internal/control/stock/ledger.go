@@ -44,6 +44,7 @@ type Ledger struct {
 	sightings   int
 	pilots      map[uint64]*pilot // by incarnation
 	counter     *counter          // nil until a handout is asked for, and whenever tickets have come since
+	searches    int               // of the counter, so far
 	changes     []*api.LedgerEntry
 }
 
