@@ -108,6 +108,17 @@ func NewRunner(cfg Config) (*Runner, error) {
 	return r, err
 }
 
+// Lend changes the sizes of the Config, and keeps all that the machine holds. It must not be called while there is an attempt.
+func (r *Runner) Lend(memory, disk, software int64) {
+	r.store.Spare(memory - r.cfg.MemoryBytes)
+	r.store.Grow(software-r.cfg.SoftwareBytes, disk-r.cfg.DiskBytes)
+	r.boxes.KeepAtMost(software)
+	r.cfg.MemoryBytes, r.cfg.DiskBytes, r.cfg.SoftwareBytes = memory, disk, software
+}
+
+// Parks reports whether a program waits for its next attempt.
+func (r *Runner) Parks() bool { return r.parking.Count() > 0 }
+
 // Backlog is how many bytes have yet to come of the inputs that are being fetched.
 func (r *Runner) Backlog() int64 { return r.store.Pending() }
 

@@ -98,3 +98,19 @@ func TestTheNextInputsArriveWhileAStepRunsButNotAll(t *testing.T) {
 		t.Error("it fetched them all")
 	}
 }
+
+// Bug 6104.
+func TestAMachineThatLendsMoreKeepsItsInputs(t *testing.T) {
+	m := newMachine(t, func(_ *sandbox.Config, cfg *Config) { cfg.KeepInputs, cfg.DiskBytes = time.Hour, 100 })
+	needsIsolation(m)
+	in := m.input("a", "seventeen letters")
+	m.run(reading(0, in))
+	m.runner.Lend(m.runner.cfg.MemoryBytes, 1000, 100)
+	large := shell("true")
+	large.Needs.Resources.DiskBytes = 900
+	m.run(large)
+	m.run(reading(0, in)).gives(map[string]string{"stdout": "seventeen letters"})
+	if m.fetches(in) != 1 {
+		t.Errorf("it was fetched %d times", m.fetches(in))
+	}
+}

@@ -113,7 +113,8 @@ func (l *loop) serve(ctx context.Context) error {
 			if err := l.review(ctx, r); err != nil {
 				return err
 			}
-			if len(l.slots) == 0 && !l.notice.came() && l.grow() {
+			// A held slot is this incarnation's, so a worker that waits for its pool counts as work.
+			if idle := len(l.slots) == 0 && !l.runner.Parks(); idle && !l.notice.came() && l.grow() {
 				return errGrown
 			}
 		}

@@ -207,8 +207,12 @@ func (p *Pilot) Run(ctx context.Context) error {
 	if err := p.watchHealth(ctx); err != nil {
 		return fmt.Errorf("watch the disk: %w", err)
 	}
+	if p.runner, err = p.newRunner(data.caches, fencedSaves{p.checkpoints, p.folder.lock}, p.uplink.directory); err != nil {
+		return err
+	}
+	defer p.runner.Close()
 	for {
-		if err := p.lend(ctx, data.caches); !errors.Is(err, errGrown) {
+		if err := p.lend(ctx); !errors.Is(err, errGrown) {
 			if lost := context.Cause(held); errors.Is(lost, dirlock.ErrLost) {
 				return lost
 			}
@@ -218,12 +222,9 @@ func (p *Pilot) Run(ctx context.Context) error {
 }
 
 // lend is one incarnation of the pilot, in which what its machine offers stays the same.
-func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
-	if p.runner, err = p.newRunner(source, fencedSaves{p.checkpoints, p.folder.lock}, p.uplink.directory); err != nil {
-		return err
-	}
-	defer p.runner.Close()
+func (p *Pilot) lend(ctx context.Context) error {
 	total := p.machine.GetTotal()
+	p.runner.Lend(total.GetMemoryBytes(), total.GetDiskBytes(), softwareBytes(total))
 	p.log.Info("asking for work", "region", p.uplink.region, "cores", total.GetCores(), "gpus", total.GetGpus(),
 		"memory", units.Size(total.GetMemoryBytes()).Human(), "disk", units.Size(total.GetDiskBytes()).Human())
 	return newLoop(p).run(ctx)
@@ -234,9 +235,11 @@ func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, dir
 		Dir: filepath.Join(p.folder.work(), "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart, FetchEarlier: p.fetchEarlier,
 		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
 		KeepInputs: p.cfg.KeepInputs, KeepBytes: p.machine.GetKeepBytes(), DiskBytes: p.machine.GetTotal().GetDiskBytes(), MemoryBytes: p.machine.GetTotal().GetMemoryBytes(),
-		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs, GPUs: p.gpus,
+		SoftwareBytes: softwareBytes(p.machine.GetTotal()), Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs, GPUs: p.gpus,
 	})
 }
+
+func softwareBytes(lent *api.Resources) int64 { return lent.GetDiskBytes() / 10 }
 
 // drainTime is how long before its known end a pilot gives itself notice.
 func (p *Pilot) drainTime() time.Duration {

@@ -18,6 +18,16 @@ func (s *Store) KeepAtMost(bytes int64) {
 	})
 }
 
+// Grow adds to the sizes that New was given.
+func (s *Store) Grow(softwareBytes, diskBytes int64) {
+	s.change(func() Items {
+		s.software.spare += softwareBytes
+		s.inputs.spare += diskBytes
+		s.leftFree += diskBytes / 4
+		return nil
+	})
+}
+
 // HasRoom reports whether another input would fit beside those that are held, and beside what attempts have been promised.
 func (s *Store) HasRoom(size int64) bool {
 	s.mu.Lock()

@@ -37,6 +37,13 @@ func NewBoxes(host *sandbox.Host, dir string, limit int64) *Boxes {
 	return &Boxes{host: host, dir: dir, limit: limit}
 }
 
+// KeepAtMost changes that limit.
+func (s *Boxes) KeepAtMost(limit int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.limit = limit
+}
+
 // A Box is a sandbox, with what was sent to it.
 type Box struct {
 	*sandbox.Sandbox
