@@ -31,7 +31,7 @@ func TestCancelRetryAndDownload(t *testing.T) {
 	}))
 	defer other.Close()
 	b.do(chromedp.Navigate(other.URL))
-	b.click("button")
+	b.follow("button")
 	b.shows("body", "cross-origin")
 	if status, _ := get(t, b.base+"act?action=cancel&task="+task); status != http.StatusNotFound || !strings.Contains(g.Run("status", task, "--json"), `"cancelled":0`) {
 		t.Fatalf("status %d: %s", status, g.Run("status", task))
@@ -40,15 +40,15 @@ func TestCancelRetryAndDownload(t *testing.T) {
 	t.Log("the page can")
 	b.open("job?job=1&task=" + task)
 	b.click("#cancelling summary")
-	b.click("#cancel button")
+	b.follow("#cancel button")
 	b.shows("h1 + .pill", "cancelled")
 	b.open("task?id=" + task)
 	b.click("#cancelling summary")
 	b.shows("#cancel", "Cancel 1 job")
-	b.click("#cancel button")
+	b.follow("#cancel button")
 	b.shows("#retry-cancelled", "Retry 2 cancelled jobs")
 	g.Write(gates, "go", nil)
-	b.click("#retry-cancelled button")
+	b.follow("#retry-cancelled button")
 	b.shows("h1 + .pill", "done")
 
 	t.Log("outputs are saved, and never shown")
@@ -56,7 +56,7 @@ func TestCancelRetryAndDownload(t *testing.T) {
 	if _, err := chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: saved}); err != nil {
 		t.Fatal(err)
 	}
-	b.click("#to-outputs")
+	b.follow("#to-outputs")
 	b.shows("#outputs", `a "µ" & b.html`, "30 MB", task+".1")
 	for name, size := range map[string]int{"b.html": len(page), "large": 30_000_000, "empty": 0} {
 		b.click(fmt.Sprintf(`#outputs a[href*="job=0"][href$=%q]`, name))

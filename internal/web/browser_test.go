@@ -97,6 +97,14 @@ func (b browser) mouse(event input.DispatchMouseEventType, selector string, acro
 
 func (b browser) click(selector string) { b.do(chromedp.Click(chromedp.CSS(selector))) }
 
+// follow clicks what leads to another page, and waits until that has loaded. Chromium renumbers its nodes until then.
+func (b browser) follow(selector string) {
+	b.t.Helper()
+	if _, err := chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS(selector))); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
 func TestInABrowser(t *testing.T) {
 	t.Parallel()
 	shape := gridtest.Small()

@@ -30,9 +30,9 @@ func TestACampaignOnAPhone(t *testing.T) {
 	if b.eval(`document.querySelector("#retry")`) != "null" {
 		t.Error("a retry's job can be retried, though a later retry may have run it")
 	}
-	b.click("#to-original")
+	b.follow("#to-original")
 	g.Write(gates, "go", nil)
-	b.click("#retry button")
+	b.follow("#retry button")
 	b.shows("h1 + .pill", "committed")
 	b.open("task?id=" + task)
 	b.shows("#retry-needs", "3 GB")

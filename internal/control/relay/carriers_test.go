@@ -44,7 +44,9 @@ func TestParkedOutputsTakeTurnsOnTheLinkTheSmallestFirst(t *testing.T) {
 				})
 				synctest.Wait()
 			}
+			mu.Lock()
 			atOnce := len(order)
+			mu.Unlock()
 			giveUp()
 			all.Wait()
 			if rest := order[atOnce+1:]; atOnce != wantAtOnce || len(order) < 90 || len(order) > 92 || !slices.IsSorted(rest) { // one was at the head already
