@@ -2,6 +2,9 @@ package api
 
 import "strings"
 
+// IsTaskName reports whether a word is a task's name or a pattern, and not a number, however badly typed.
+func IsTaskName(word string) bool { return strings.Trim(word, "0123456789.,+- \t") != "" }
+
 // IsNamePattern reports whether other names than text itself can fit it.
 func IsNamePattern(text string) bool { return strings.ContainsAny(text, "*?") }
 

@@ -74,7 +74,7 @@ func checkNoOthers(dir string, chosen []choice) error {
 	}
 	entries, _ := os.ReadDir(dir) // the fetch will meet any error other than its absence
 	for _, e := range entries {
-		if number, name, _ := strings.Cut(e.Name(), "-"); name != "" && !isName(number) && names[name] && !folders[e.Name()] {
+		if number, name, _ := strings.Cut(e.Name(), "-"); name != "" && !api.IsTaskName(number) && names[name] && !folders[e.Name()] {
 			return fmt.Errorf("%s holds %s, from another task of that name, and both would count: remove it, or choose another folder", dir, e.Name())
 		}
 	}

@@ -31,7 +31,7 @@ It orders only your own waiting jobs. It stops none that runs, and takes nothing
 				return err
 			}
 			t, err := parseTarget(args[0])
-			if err != nil && !isName(args[0]) {
+			if err != nil && !api.IsTaskName(args[0]) {
 				return err
 			}
 			n, err := strconv.ParseInt(args[1], 10, 32)

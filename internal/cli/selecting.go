@@ -28,9 +28,6 @@ type target struct {
 	isJob bool
 }
 
-// isName reports whether a word is a task's name or a pattern, and not a number, however badly typed.
-func isName(word string) bool { return strings.Trim(word, "0123456789.,+- \t") != "" }
-
 func parseTarget(text string) (target, error) {
 	taskText, jobText, isJob := strings.Cut(strings.TrimSpace(text), ".")
 	task, err := strconv.ParseUint(taskText, 10, 64)
@@ -54,7 +51,7 @@ func (t target) String() string {
 // checkTargets refuses what can be refused without the grid.
 func checkTargets(cmd *cobra.Command, words []string, jobs bool) error {
 	for _, word := range words {
-		if isName(word) {
+		if api.IsTaskName(word) {
 			continue
 		}
 		if t, err := parseTarget(word); err != nil {
@@ -70,6 +67,7 @@ func checkTargets(cmd *cobra.Command, words []string, jobs bool) error {
 type choice struct {
 	target
 	status *api.TaskStatus
+	shared bool // its word names other tasks too
 }
 
 // A selector turns words into tasks and jobs.
@@ -115,7 +113,7 @@ func (s *selector) choose(cmd *cobra.Command, c *client.Client, words []string) 
 }
 
 func (s *selector) find(cmd *cobra.Command, c *client.Client, word string) (found []choice, err error) {
-	if !isName(word) {
+	if !api.IsTaskName(word) {
 		var one choice
 		if one.target, err = parseTarget(word); err == nil && len(s.states) > 0 {
 			one.status, err = c.Status(cmd.Context(), one.task)
@@ -127,7 +125,7 @@ func (s *selector) find(cmd *cobra.Command, c *client.Client, word string) (foun
 		err = usagef("%q is neither a task's number nor the name of any of yours: see `tess status`", word)
 	}
 	for _, task := range tasks {
-		found = append(found, choice{target{task: task.GetTask()}, task})
+		found = append(found, choice{target{task: task.GetTask()}, task, len(tasks) > 1})
 	}
 	return found, err
 }
@@ -174,7 +172,7 @@ func checkDistinct(chosen []choice) error {
 // numbered replaces the names among an option's tasks by their numbers, each once. It opens the grid only if there are any.
 func numbered(cmd *cobra.Command, values []string) (numbers []string, _ error) {
 	for _, value := range values {
-		if !isName(value) {
+		if !api.IsTaskName(value) {
 			numbers = append(numbers, value)
 			continue
 		}
@@ -202,7 +200,8 @@ func numbered(cmd *cobra.Command, values []string) (numbers []string, _ error) {
 // confirm lists the tasks that a pattern or a shared name has brought to a command that changes them. At a terminal it then asks.
 // A script goes on, unless the change cannot be undone.
 func confirm(cmd *cobra.Command, chosen []choice, words []string, final bool) error {
-	if len(chosen) <= len(words) && !slices.ContainsFunc(words, api.IsNamePattern) && !cmd.Flags().Changed("state") {
+	shared := slices.ContainsFunc(chosen, func(one choice) bool { return one.shared })
+	if !shared && !slices.ContainsFunc(words, api.IsNamePattern) && !cmd.Flags().Changed("state") {
 		return nil
 	}
 	out := newTable(cmd.ErrOrStderr(), "TASK", "STATE", "JOBS", "NAME")

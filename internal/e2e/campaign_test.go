@@ -72,7 +72,12 @@ func TestNamesPatternsAndStatesSelectTasks(t *testing.T) {
 	ends(2, `2 tasks are named "ul18/dy"`, "get", "ul18/*", t.TempDir())
 	ends(2, `2 tasks are named "ul18/dy"`, "submit", "--input-task", "ul18/*", "--", "cat", "{input}")
 	ends(2, `2 tasks are named "ul18/dy"`, "dataset", "add", "all", "--from-task", "ul18/dy")
-	g.Run("rm", "next", good)
+	ends(2, "add --yes", "rm", "ul18/dy", "ul18/dy")
+	ends(2, "add --yes", "rm", "ul18/dy", good)
+	for _, name := range []string{good + ".0", "125"} {
+		ends(2, "put a letter in it", "submit", "--name", name, "--", "true")
+	}
+	g.Run("rm", "next", "next", good)
 	ends(1, "both would count", "get", "ul18/*", dir)
 
 	ends(2, "add --yes", "rm", "ul18/*")

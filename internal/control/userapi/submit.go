@@ -231,6 +231,9 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	var warnings []string
 	planned := &draft{}
 	result, err := svc.submit(ctx, req.GetKey(), digest, svc.Queue.Room, func(r pebble.Reader, t *draft) error {
+		if name := spec.GetName(); name != "" && !api.IsTaskName(name) {
+			return invalid("commands would take the name %.40q for the number of a task or a job: put a letter in it", name)
+		}
 		planned, t.info.Spec = t, frozen
 		t.planRanges()
 		for _, job := range spec.GetJobs() {
