@@ -9,11 +9,21 @@ import (
 
 func TestAFailedTaskKeepsItsInputsFromExpiring(t *testing.T) {
 	t.Parallel()
+	t.Run("by itself", func(t *testing.T) { failAndMend(t, false) })
+	t.Run("in a retry that took it over", func(t *testing.T) { failAndMend(t, true) }) // bug 8200
+}
+
+func failAndMend(t *testing.T, takenOver bool) {
+	t.Parallel()
 	g, gate := gated(t)
 	first := startWaiting(t, g, gate, "go")
 	source := g.Run("submit", "--keep", "1s", "--after", first, "--", "echo", "data")
 	g.Write(g.Work, "read.sh", []byte("exit 1"))
 	reader := g.Run("submit", "--input-task", source, "--glob", "stdout", "--send", "read.sh", "--", "sh", "read.sh", "{input}")
+	if takenOver {
+		g.Write(g.Work, "read.sh", []byte("exit 2"))
+		g.Run("retry", reader, "--send", "read.sh")
+	}
 	g.Write(gate, "go", nil)
 	refuses(t, g, "failed", "wait", reader)
 	expires := func(task string) {

@@ -43,7 +43,8 @@ func DueExpiries(r pebble.Reader, limit int) (tasks []uint64, running bool, err 
 func SourcesOfFailures(r pebble.Reader, above uint64) (map[uint64]bool, error) {
 	sources, statuses := map[uint64]bool{}, NewStatuses(r)
 	return sources, List(r, "", 0, func(id uint64, p *Progress) (bool, error) {
-		if id <= above || p.GetFailed()+p.unended() == 0 || p.GetRetryOf() != 0 {
+		settled := p.GetFailed()+p.unended() == 0 && len(p.GetRetries()) == 0 // a retry's jobs are cancelled in the original
+		if id <= above || settled || p.GetRetryOf() != 0 {
 			return id > above, nil
 		}
 		s, err := statuses.Of(id, p)

@@ -32,7 +32,10 @@ func TestRangesThatAreLeftOutOrSampled(t *testing.T) {
 			t.Parallel()
 			g := all.with(t)
 			task := submit(g, "--entries-per-step 25 "+c.flags, "case {input} in *b.root) test {first} -lt "+c.good+"; esac")
-			g.Try("wait", task)
+			if _, _, code := g.Try("wait", task); code != 0 && c.leftOut == 0 { // bug 8000
+				g.Run("retry", task)
+				g.Try("wait", task)
+			}
 			if s := g.status(task); s.GetSkippedSteps() != c.leftOut || (s.GetState() == client.Done) != (c.leftOut > 0) {
 				t.Errorf("the task is %v", s)
 			}

@@ -116,6 +116,7 @@ func (p *retryPlan) plan(chain queue.Chain) error {
 	info.Spec, info.RetryOf, info.EarlierRetries = spec, original.ID, uint32(len(chain)-1)
 	info.Submitter, info.User, info.Groups = info.GetUser(), original.Info.GetUser(), original.Info.GetGroups()
 	info.ReadUploads, info.Merges, info.FanIn = original.Info.GetReadUploads(), original.Info.GetMerges(), original.Info.GetFanIn()
+	info.CountsRanges, info.Sampled = original.Info.GetCountsRanges(), original.Info.GetSampled()
 	state := queue.Failed
 	for _, v := range chain {
 		info.MaySkip = max(info.GetMaySkip(), v.Info.GetMaySkip())
