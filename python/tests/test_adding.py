@@ -163,7 +163,7 @@ def test_booleans_and_texts_are_not_added(value):
 def test_a_narrow_integer_does_not_wrap_round():
     assert adding.add(np.full(2, 200, "u1"), np.full(2, 100, "u1")).tolist() == [300, 300]
     assert adding.add(np.int32(2**31 - 1), np.int32(1)) == 2**31
-    assert adding.add(np.ones(2, "i4"), np.ones(2, "i4")).dtype == "i4"
+    assert adding.add(np.ones(2, "i4"), np.ones(2, "i4")).dtype == "i8"
     assert adding.add(np.uint8(200), 100) == adding.add(100, np.uint8(200)) == 300
 
 

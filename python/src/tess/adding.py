@@ -3,7 +3,7 @@
 import collections
 import re
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from contextlib import suppress
 from typing import Any, NoReturn
 
@@ -87,7 +87,7 @@ def _kinds(value: Any) -> set[str]:
 
 
 def _add_numbers(a: Any, b: Any, where: str) -> Any:
-    """A missing number is left out, as None is, and a narrow integer does not wrap round."""
+    """A missing number is left out, as None is, and a narrow one neither wraps round nor stops growing."""
     np = sys.modules.get("numpy")
     if any(_is_awkward(one) and re.search(r"\?|option\[", str(one.type)) for one in (a, b)):
         if any(_is_awkward(_plain(one)) for one in (a, b)):
@@ -100,18 +100,40 @@ def _add_numbers(a: Any, b: Any, where: str) -> Any:
         return np.ma.array(_add_numbers(np.ma.filled(a, 0), np.ma.filled(b, 0), where), mask=in_neither)
     if np and int in (type(a), type(b)) and isinstance(b if type(a) is int else a, np.integer):
         return int(a) + int(b)
-    if comparing.is_sparse(a) and a.dtype.kind in "iu" and a.dtype.itemsize < 8:
-        return a.astype("int64") + b
-    x, y = _plain(a), _plain(b)
-    if np and all(isinstance(one, np.ndarray | np.generic) and one.dtype.kind in "iu" for one in (x, y)):
-        narrow = np.result_type(x, y)
-        if narrow.itemsize < 8 and ((wide := np.add(x, y, dtype="int64")) != wide.astype(narrow)).any():
-            return sys.modules["awkward"].from_numpy(wide) if _is_awkward(a) else wide
-    return a + b
+    return _wide(a) + _wide(b)
+
+
+def _wide(value: Any) -> Any:
+    """Return a number, an array or a table with 64 bits for each number."""
+
+    def widened(layout: Any, **_rest: Any) -> Any:
+        return layout.copy(data=_wide(layout.data)) if layout.is_numpy else None
+
+    if _is_awkward(value):
+        return sys.modules["awkward"].transform(widened, value)
+    if package(value) == "pandas" and hasattr(type(value), "columns"):
+        table = value.copy(deep=False)
+        for place in range(table.shape[1]):
+            table.isetitem(place, _wide(table.iloc[:, place]))
+        return table
+    kind = getattr(value, "dtype", None)
+    name = {"i": "int64", "u": "uint64", "f": "float64"}.get(getattr(kind, "kind", ""))
+    if not name or not hasattr(value, "astype") or getattr(kind, "itemsize", 8) >= 8:
+        return value
+    return value.astype(name if package(kind) == "numpy" else name.title().replace("Ui", "UI"))  # pandas's own
+
+
+def check_attributes(a: Any, b: Any, where: str, own: Container[object]) -> None:
+    """A join keeps the first range's attributes, so the others' must be the same. It takes care of those in `own`."""
+    x, y = ({name: item for name, item in getattr(one, "__dict__", {}).items() if name not in own} for one in (a, b))
+    for name in sorted(x.keys() & y.keys()):
+        if comparing.differing(comparing.flatten(x[name]), comparing.flatten(y[name]), tolerance=0):
+            refuse(where, f"whose attribute {name} differs between ranges: return that beside it, in a dictionary")
 
 
 def _add_histograms(a: Any, b: Any, where: str) -> Any:
     """The + of boost-histogram forgets that counts are their own variances."""
+    check_attributes(a, b, where, ["_variance_known"])
     try:
         joined = a + b
     except ValueError as error:

@@ -7,7 +7,7 @@ Once it has changed, each call gets a copy of it as it was. Code and random gene
 import functools
 import io
 import pickle
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -37,6 +37,15 @@ def _state(value: object) -> bytes | None:
     except Exception:  # from any class's __reduce__
         return None
     return out.getvalue()
+
+
+def as_taken(calls: Iterable[tuple[Any, ...]]) -> list[tuple[Any, ...]]:
+    """Gather calls, each with its arguments as they were when it was yielded."""
+    taken = [[(one, _state(one)) for one in arguments] for arguments in calls]
+    now = {key: _state(one) for key, one in {id(one): one for call in taken for one, _ in call}.items()}
+    return [
+        tuple(pickle.loads(state) if state and state != now[id(one)] else one for one, state in call) for call in taken
+    ]
 
 
 def each(fn: Callable[..., Any], calls: Sequence[tuple[Any, ...]]) -> list[Any]:

@@ -279,8 +279,9 @@ class Executor(concurrent.futures.Executor):
             raise UsageError(f"chunksize must be 1 or more, and is {chunksize!r}")
         if chunksize == 1:
             return super().map(fn, *iterables, **options)
-        calls = zip(*iterables, strict=False)
-        groups = iter(lambda: list(itertools.islice(calls, chunksize)), [])
+        calls, is_still = zip(*iterables, strict=False), all(type(one) in (list, tuple, range) for one in iterables)
+        gather = list if is_still else batches.as_taken
+        groups = iter(lambda: gather(itertools.islice(calls, chunksize)), [])
         return itertools.chain.from_iterable(super().map(functools.partial(batches.each, fn), groups, **options))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:

@@ -20,6 +20,7 @@ from tess.adding import is_array, is_by_key, refuse
 from tess.command import Refusal
 
 Rule: TypeAlias = "str | list[Rule]"
+_INDEX_EDIT = "index it by event number, or use reset_index(); ak.to_dataframe's entry starts again in each range"
 
 
 @dataclass(frozen=True)
@@ -114,6 +115,8 @@ def split(answer: Any, own: Container[str], where: str = "", rule: str = "") -> 
         raise _bare(answer, where)
     if rule == "Concat" and not (isinstance(answer, list | tuple) or (is_array(answer) and answer.ndim)):
         refuse(where, f"a {type(answer).__name__}: tess.Concat takes a list, an array or a table")
+    if rule == "Concat" and adding.package(answer) == "pandas" and _has_vague_groups(answer):
+        refuse(where, "a table whose index has no name and repeats: name it, or use reset_index(drop=True)")
     if rule in ("Max", "Min") and isinstance(answer, list | tuple | set):
         refuse(where, f"a {type(answer).__name__}: tess.{rule} takes a number, or an array of a fixed shape")
     if rule in ("Sum", ""):
@@ -126,7 +129,7 @@ def as_in_0_8(value: Any) -> Rule:
     return list(map(as_in_0_8, value.values())) if is_by_key(value) else "Concat" if type(value) is list else "Sum"
 
 
-def _is_nan(key: Any) -> bool:
+def is_nan(key: Any) -> bool:
     return isinstance(key, numbers.Real) and not isinstance(key, numbers.Rational) and math.isnan(key)
 
 
@@ -140,9 +143,11 @@ def join(a: Part, b: Part, where: str = "", whole: Any = None) -> Part:
         return b if a.value is None else a
     whole = b.value if whole is None else whole
     if is_by_key(a.value) and is_by_key(b.value) and "Same" not in (a.rule, b.rule):
+        if isinstance(a.value, dict):
+            adding.check_attributes(a.value, b.value, where, a.value)
         value, rules = _like(a.value), dict(zip(a.value, _rules(a), strict=True))
         for (key, item), rule in zip(b.value.items(), _rules(b), strict=True):
-            key = next(filter(_is_nan, value), key) if _is_nan(key) else key
+            key = next(filter(is_nan, value), key) if is_nan(key) else key
             if key in rules:
                 item, rule = join(Part(value[key], rules[key]), Part(item, rule), _inner(where, key), whole)
             value[key], rules[key] = item, rule
@@ -167,6 +172,24 @@ def reduced(parts: Iterable[Part], reduce: Callable[[Any, Any], Any] | None) -> 
     return next((functools.reduce(both, rest, first) for first in rest), None)
 
 
+def _is_labelled(table: Any) -> bool:
+    """Tell an index that says what a row is. If it repeats, it may have started again, as awkward's entry does."""
+    return table.index.nlevels > 1 or table.index.name is not None
+
+
+def _is_numbered(table: Any) -> bool:
+    """Tell the index that pandas gives a new table. Any other is the function's own, and is kept."""
+    index = table.index
+    return type(index).__name__ == "RangeIndex" and (index.start, index.step) == (0, 1) and not _is_labelled(table)
+
+
+def _has_vague_groups(table: Any) -> bool:
+    """Tell rows that are grouped by numbers which may be events' own, or their places in a range."""
+    return (
+        hasattr(table, "axes") and table.index.dtype.kind in "iu" and not (_is_labelled(table) or table.index.is_unique)
+    )
+
+
 def _concatenated(a: Any, b: Any, where: str) -> Any:
     if not len(a) or not len(b):  # an empty one may be of any kind
         return a if len(a) or (is_array(a) and not len(b)) else b
@@ -178,7 +201,9 @@ def _concatenated(a: Any, b: Any, where: str) -> Any:
     if packages == {"pandas"}:
         if list(map(set, a.axes[1:])) != list(map(set, b.axes[1:])):  # pandas would fill the gaps with NaN
             refuse(where, "a table whose columns differ between ranges: give each the same, as with reindex(columns=)")
-        return sys.modules["pandas"].concat([a, b], ignore_index=a.index.dtype.kind == "i" and not a.index.name)
+        if _is_labelled(a) and b.index.isin(a.index).any():
+            refuse(where, f"a table with the same {a.index.names} in two ranges: {_INDEX_EDIT}")
+        return sys.modules["pandas"].concat([a, b], ignore_index=_is_numbered(a) and _is_numbered(b))
     if "awkward" not in packages:
         refuse(where, f"a {type(a).__name__} in one range and a {type(b).__name__} in another: return one kind")
     return sys.modules["awkward"].concatenate([a, b])

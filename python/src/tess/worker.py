@@ -22,7 +22,7 @@ from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-from tess import chunk, comparing, joins, parcel, reading, receiving, results, skims, witness
+from tess import chunk, comparing, joins, keys, parcel, reading, receiving, results, skims, witness
 from tess.command import Refusal
 from tess.guard import Budget, Guard
 from tess.protocol import steps
@@ -146,6 +146,8 @@ def _portable(error: Exception, classes: dict[str, type]) -> Exception | None:
 
 def _write(output: Path, got: receiving.Received, parts: Iterable[joins.Part], evidence: Evidence) -> None:
     joined = joins.reduced(parts, got.value.reduce)
+    if joined:
+        keys.check(joined, got.classes)
     evidence.add(_noted(got))
     evidence.rule = joined and joined.rule
     output.write_bytes(results.dumps([joined.value] if joined else [], evidence))
