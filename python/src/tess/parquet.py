@@ -13,10 +13,10 @@ from typing import Any
 import awkward as ak
 import numpy as np
 
-from tess.skims import ZONE
 from tess.source import StreamSource
 
 MAGIC = b"PAR1"
+ZONE = "timezone"  # the parameter of an array of times, which are in UTC, that has their zone
 _UNITS = {"": 1, "k": 10**3, "m": 10**6, "g": 10**9, "ki": 2**10, "mi": 2**20, "gi": 2**30}
 
 

@@ -12,7 +12,6 @@ import pyarrow.parquet as pq
 
 from tess import parquet, readback
 from tess.command import Refusal
-from tess.skims import ZONE
 
 
 def write(output: Path, common: Any, groups: Callable[[], Iterator[Any]]) -> None:
@@ -44,7 +43,7 @@ def _schema(common: Any) -> Any:
 def _zoned(field: Any, layout: Any) -> Any:
     """Return a field whose times have their zones, of which awkward knows nothing."""
     layout, kind = layout.content if layout.is_option else layout, field.type
-    if zone := layout.parameter(ZONE):
+    if zone := layout.parameter(parquet.ZONE):
         return field.with_type(pa.timestamp(kind.unit, zone))
     if pa.types.is_struct(kind):
         return field.with_type(pa.struct(_zoned(inner, layout.content(inner.name)) for inner in kind))

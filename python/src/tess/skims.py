@@ -23,7 +23,6 @@ from tess.command import Refusal, UsageError
 RECORD = "tess-record.pickle"  # in place of a map's result. The leader offers it to no later task: see api.RecordName.
 MEMBER = "tree"  # of the application: the name of the tree to write
 COUNTS, SUMS = ("read", "written"), "the sums of its columns"
-ZONE = "timezone"  # the parameter of an array of times, which are in UTC, that has their zone
 _GROUP_BYTES = 32 << 20  # of a row group or a cluster, in memory
 _NAME = re.compile(r"\w[\w.+-]*\.(parquet|root)")
 
@@ -103,6 +102,8 @@ def _series(column: Any) -> Any:
     if zone := getattr(column.dtype, "tz", None):
         import pyarrow as pa
 
+        from tess.parquet import ZONE
+
         times = column.dt.tz_convert(None).to_numpy()
         return ak.Array(ak.contents.NumpyArray(times, parameters={ZONE: pa.timestamp("s", zone).tz}))
     is_plain = column.dtype.kind != "O" and _package(column.dtype) == "numpy"
@@ -143,8 +144,10 @@ def _packed(layout: Any, is_root: bool) -> Any:
         items = _packed(lists.content[: lists.offsets[-1]], is_root)
         return contents.ListOffsetArray(lists.offsets, items, parameters=kept)
     if layout.is_numpy:
-        if layout.dtype.kind == "M" and (zone := layout.parameter(ZONE)):
-            kept = {ZONE: zone}
+        if layout.dtype.kind == "M":
+            from tess.parquet import ZONE
+
+            kept = {ZONE: zone} if (zone := layout.parameter(ZONE)) else None
         return contents.NumpyArray(np.ascontiguousarray(layout.data), parameters=kept).to_RegularArray()
     return layout
 
