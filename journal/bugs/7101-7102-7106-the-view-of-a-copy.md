@@ -14,8 +14,8 @@
   reading it. A way that the tracer cannot follow, such as a map or io_uring, fails the run unless the kernel's cache would show it.
 - The cache no longer stands in for the tracer. It misses skipped holes, clones, `O_DIRECT` and pages that have been dropped. An untraced program gets its inputs through FUSE instead, and with no FUSE its later ranges are refused.
 - The view takes the copy's place. It is made from the copy if the machine has room for both. Otherwise the copy goes first, and the view is fetched.
-- A panic fails its attempt, costs a try, and is never a reason to leave a file out. That covers the attempt's own goroutine, its watcher, its fetches and its streamed reads.
-  It does not cover the servers that attempts share, or the goroutine that sends saves.
+- A panic fails its attempt, costs a try, and is never a reason to leave a file out. That covers the attempt's own goroutine, its watcher, its fetches, its streamed reads and the sending of its saves.
+  It does not cover the rest of the servers that attempts share.
 
 **Other ways that were weighed.** None of these was built.
 

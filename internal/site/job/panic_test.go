@@ -38,5 +38,8 @@ func TestAPanicFailsOnlyItsAttempt(t *testing.T) {
 		b.Program.SetStreaming(api.StreamAs_STREAM_AS_FILE)
 		m.run(b).ends(failed, reason)
 	}
+	saving := shell(`[ $1 = 0 ] || sleep 60`, "{slice}")
+	saving.Program.Slices, m.onSave = 2, func(context.Context) error { panic("on purpose") }
+	m.run(saving).ends(failed, reason)
 	m.run(job("sound", "data")).gives(map[string]string{"stdout": "data"})
 }

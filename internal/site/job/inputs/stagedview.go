@@ -74,18 +74,23 @@ func (in *staged) Show(ctx context.Context, i int, v *rootfile.View) error {
 }
 
 // makeView returns a file to release. It is made from the input's copy if the machine has room for both, and otherwise fetched in its place.
-func (in *staged) makeView(ctx context.Context, i int, v *rootfile.View, original *fetched) (*local.Item, error) {
+func (in *staged) makeView(ctx context.Context, i int, v *rootfile.View, original *fetched) (file *local.Item, _ error) {
 	// It is filled to a whole number of the tracer's blocks, of which the last would otherwise go unchecked.
 	filled := v.Filled() + trace.Block - v.Filled()%trace.Block
 	if in.Store.HasRoom(filled) {
 		return in.Store.Hollow(ctx, filled, v.Size(), func(_ context.Context, w io.Writer) error { return writeView(w, original.file, v, filled) })
 	}
 	original.release()
-	return in.Store.Hollow(ctx, filled, v.Size(), func(ctx context.Context, w io.Writer) error {
+	fetch := func(ctx context.Context, w io.Writer) error {
 		return v.Copy(w, 0, filled, func(w io.Writer, offset, length int64) error {
 			return in.Meter.Fetch(ctx, w, in.files[i], offset, length)
 		})
+	}
+	err := in.Wait(ctx, func(ctx context.Context) (err error) {
+		file, err = in.Store.Hollow(ctx, filled, v.Size(), fetch)
+		return err
 	})
+	return file, err
 }
 
 // writeView reads all of the copy, in order, since that is how its sums are checked.

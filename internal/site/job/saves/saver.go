@@ -12,7 +12,9 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/meter"
 	"example.org/tess/internal/site/job/outputs"
@@ -174,7 +176,13 @@ func (s *Saver) send() {
 		s.Spool.Drop(current.Stale)
 		current.Stale = nil
 		began := time.Now()
-		hopeless, err := s.try(current)
+		var hopeless bool
+		err := fault.Catch(func() (err error) { hopeless, err = s.try(current); return err })
+		if errors.Is(err, crash.ErrPanic) {
+			s.Abort(err)
+			current = nil
+			continue
+		}
 		awaited := current.CopyOf == nil && !current.forked && s.judge(current, err, hopeless, began)
 		needStores(awaited)
 		failures++
