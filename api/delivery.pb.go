@@ -1084,6 +1084,7 @@ type DeliveryOrder struct {
 	Survey        *Survey                `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`                           // if set, the order is only this
 	Mounts        []string               `protobuf:"bytes,11,rep,name=mounts,proto3" json:"mounts,omitempty"`                           // folders, from the destination's top, at which some store has seen a disk mounted
 	Interim       bool                   `protobuf:"varint,15,opt,name=interim,proto3" json:"interim,omitempty"`                        // the task is not done, so the manifest does not get the plain name
+	Doubts        bool                   `protobuf:"varint,16,opt,name=doubts,proto3" json:"doubts,omitempty"`                          // a claim at a server fails with a hitch wherever only the log can say that the folder is free
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1199,13 @@ func (x *DeliveryOrder) GetMounts() []string {
 func (x *DeliveryOrder) GetInterim() bool {
 	if x != nil {
 		return x.Interim
+	}
+	return false
+}
+
+func (x *DeliveryOrder) GetDoubts() bool {
+	if x != nil {
+		return x.Doubts
 	}
 	return false
 }
@@ -1542,6 +1550,8 @@ type Hitch struct {
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"`   // it will not pass until the owner acts, as when another file has the name
 	Unmarked      bool                   `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"` // the destination's top has no mark
+	Empty         bool                   `protobuf:"varint,5,opt,name=empty,proto3" json:"empty,omitempty"`       // the top of a server's destination has nothing in it
+	Spread        bool                   `protobuf:"varint,6,opt,name=spread,proto3" json:"spread,omitempty"`     // it is a cluster, which gives the files of a data server that is down as missing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1603,20 @@ func (x *Hitch) GetLasting() bool {
 func (x *Hitch) GetUnmarked() bool {
 	if x != nil {
 		return x.Unmarked
+	}
+	return false
+}
+
+func (x *Hitch) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
+func (x *Hitch) GetSpread() bool {
+	if x != nil {
+		return x.Spread
 	}
 	return false
 }
@@ -1672,7 +1696,7 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
 	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
-	"\x04task\x18\x04 \x01(\x04R\x04task\"\x9d\x03\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\xb5\x03\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1688,7 +1712,8 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x06survey\x18\n" +
 	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\x12\x16\n" +
 	"\x06mounts\x18\v \x03(\tR\x06mounts\x12\x18\n" +
-	"\ainterim\x18\x0f \x01(\bR\ainterimJ\x04\b\f\x10\x0f\"\xb8\x01\n" +
+	"\ainterim\x18\x0f \x01(\bR\ainterim\x12\x16\n" +
+	"\x06doubts\x18\x10 \x01(\bR\x06doubtsJ\x04\b\f\x10\x0f\"\xb8\x01\n" +
 	"\x06Survey\x12(\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x14.tess.v1.Survey.StepR\x04step\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\tR\x05probe\"n\n" +
@@ -1725,11 +1750,13 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\tConsigned\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x12%\n" +
 	"\x05files\x18\x02 \x03(\v2\x0f.tess.v1.MemberR\x05files\x12\x10\n" +
-	"\x03cut\x18\x03 \x03(\tR\x03cut\"[\n" +
+	"\x03cut\x18\x03 \x03(\tR\x03cut\"\x89\x01\n" +
 	"\x05Hitch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\alasting\x18\x02 \x01(\bR\alasting\x12\x1a\n" +
-	"\bunmarked\x18\x03 \x01(\bR\bunmarkedJ\x04\b\x04\x10\x052\x89\x03\n" +
+	"\bunmarked\x18\x03 \x01(\bR\bunmarked\x12\x14\n" +
+	"\x05empty\x18\x05 \x01(\bR\x05empty\x12\x16\n" +
+	"\x06spread\x18\x06 \x01(\bR\x06spreadJ\x04\b\x04\x10\x052\x89\x03\n" +
 	"\aOutputs\x129\n" +
 	"\x06Export\x12\x16.tess.v1.ExportRequest\x1a\x17.tess.v1.DeliveryStatus\x129\n" +
 	"\x06Verify\x12\x16.tess.v1.VerifyRequest\x1a\x17.tess.v1.VerifyResponse\x12-\n" +

@@ -201,3 +201,8 @@ func (s *TaskStatus) DescribeKeeping() (lines []string) {
 func JoinMounts(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
+
+// Unmounted is why nothing is delivered to a server that shows nothing at a destination's top.
+func Unmounted(to *Destination) error {
+	return fmt.Errorf("%s shows nothing of what it has had, as if its disk were not mounted: mount it, or if it is the right folder, make the file %s in it", to.GetUrl(), TopMark)
+}

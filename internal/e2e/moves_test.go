@@ -130,3 +130,44 @@ func TestAFolderThatWasClearedForAnotherTaskFailsNoVerify(t *testing.T) {
 	g.disk = next
 	g.likeGet(second, "skim")
 }
+
+// Bug 8101.
+func TestNothingIsDeliveredUnderAServersEmptyMountPoint(t *testing.T) {
+	t.Parallel()
+	g, top := startDepot(t, 0), t.TempDir()+"/top"
+	url, shut := shutDav(t, top)
+	shut.Store("")
+	must(0, errors.Join(os.Mkdir(top, 0o777), g.moveTo(t.Context(), url)))
+	g.submit("echo >o", "--wait", "--deliver", "disk:first")
+	must(0, os.RemoveAll(top+"/first")) // which leaves the top as it was
+	g.submit("echo >o", "--wait", "--deliver", "disk:second")
+
+	must(0, errors.Join(os.Rename(top, top+".disk"), os.Mkdir(top, 0o777)))
+	third := g.submit("echo >o", "--deliver", "disk:third")
+	g.comesToSay("as if its disk were not mounted", "why", third)
+	must(0, errors.Join(os.Remove(top), os.Rename(top+".disk", top))) // it must still be empty
+	g.Run("wait", third)
+}
+
+// Bug 8100. The mock is a cluster's manager, which gives the files of a data server that is down as missing.
+func TestAClusterIsNotBelievedThatATasksFolderIsFree(t *testing.T) {
+	t.Parallel()
+	g, top := startDepot(t, 0), t.TempDir()
+	dav := &webdav.Handler{FileSystem: webdav.Dir(top), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Server", "XrootD/v5.9.2")
+		if _, err := os.Stat(top + r.URL.Path); err == nil && r.Method == http.MethodGet && r.URL.RawQuery == "" {
+			http.Redirect(w, r, r.URL.Path+"?server=a", http.StatusFound)
+		} else {
+			dav.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	must(0, g.moveTo(t.Context(), server.URL))
+	first, second := g.submit("echo 1 >o", "--wait", "--deliver", "disk:skim"), g.submit("echo 2 >o", "--wait")
+	must(0, os.RemoveAll(top+"/skim"))
+	g.says(1, "task "+first+" has been delivered to disk:/skim", "export", second, "disk:skim")
+	g.Run("export", second, "disk:beside")
+	g.Run("export", "--cancel", first, "disk:skim")
+	g.Run("export", second, "disk:skim")
+}

@@ -38,7 +38,15 @@ func (f *flow) claim() error {
 		order.Mounts = f.p.mountsOf(to, nil)
 	}
 	do := func(store string) error {
+		order.Doubts = !path.IsAbs(to.GetUrl())
 		result, err := f.p.ask(f.ctx, store, order, nil)
+		if hitch := result.GetHitch(); hitch.GetEmpty() || hitch.GetSpread() {
+			if err := f.settleDoubts(to, hitch); err != nil {
+				return err
+			}
+			order.Doubts = false
+			result, err = f.p.ask(f.ctx, store, order, nil)
+		}
 		if result.GetHitch().GetUnmarked() {
 			doubt := f.p.markTop(f.ctx, order.GetDestination(), store)
 			if result, err = f.p.ask(f.ctx, store, order, nil); result.GetHitch().GetUnmarked() { // another flow may have had it marked
@@ -56,6 +64,22 @@ func (f *flow) claim() error {
 		_, err = f.p.inTurn(f.ctx, to, tried[len(tried)-1:], do)
 	}
 	return err
+}
+
+// settleDoubts refuses a folder that a server shows as free, if the log says that it may be hiding something.
+func (f *flow) settleDoubts(to *api.Destination, doubts *api.Hitch) (refusal error) {
+	err := f.p.eachClaimed(func(d *queue.Delivery) bool {
+		switch {
+		case d.GetDestination() != to.GetName() || f.p.leftBehind(d):
+		case doubts.GetEmpty():
+			refusal = api.Unmounted(to)
+		case d.GetTask() != f.GetTask() && (within(d.GetFolder(), f.GetFolder()) || within(f.GetFolder(), d.GetFolder())):
+			refusal = lasting(fmt.Sprintf("task %d has been delivered to %s, and a cluster cannot show that its files are gone: "+
+				"choose another folder, or if you have deleted them, give that delivery up with `tess export --cancel`", d.GetTask(), d.To()))
+		}
+		return refusal == nil
+	})
+	return cmp.Or(err, refusal)
 }
 
 // finish has the manifest written that `tess get` would write for the owner. It returns at most how many removed jobs the folder lacks.

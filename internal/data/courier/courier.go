@@ -151,7 +151,7 @@ func hitch(err error) *api.Hitch {
 	}
 	lasting := []error{destination.ErrTaken, destination.ErrName, errForeign, errNested, errLost, ErrMissing}
 	return &api.Hitch{
-		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked),
+		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked), Empty: errors.Is(err, errEmpty), Spread: errors.Is(err, errSpread),
 		Lasting: slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(err, kind) }),
 	}
 }
@@ -162,6 +162,7 @@ var errForeign = errors.New("is not from this task: move it, or choose another f
 type trip struct {
 	*Courier
 	order    *api.DeliveryOrder
+	storage  *opened
 	folder   *destination.Folder // nil if objects are only described
 	moved    func()
 	markSeen bool
@@ -178,7 +179,7 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		if err != nil {
 			return nil, err
 		}
-		t.folder = d.In(t.order.GetFolder(), t.moved)
+		t.storage, t.folder = d, d.In(t.order.GetFolder(), t.moved)
 		if err := d.look(ctx, t.patience(), t.checkMark); err != nil {
 			return nil, err
 		}

@@ -26,6 +26,7 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 		}
 	}
 	if err == nil && t.order.GetClaim() {
+		t.storage.MarkTop(ctx)
 		err = t.folder.Flush(mark.Name)
 	}
 	switch {
@@ -45,6 +46,10 @@ func (t *trip) checkFree(ctx context.Context) error {
 		if err := t.checkTop(t.order.GetDestination()); err != nil {
 			return err
 		} else if err := t.checkMounts(top); err != nil {
+			return err
+		}
+	} else if t.order.GetDoubts() {
+		if err := t.doubtServer(ctx); err != nil {
 			return err
 		}
 	}
@@ -72,14 +77,10 @@ func (t *trip) checkFree(ctx context.Context) error {
 
 // checkAbove looks for a task's mark in each folder above this one. An XRootD cluster takes seconds to miss a file, so it asks for all at once.
 func (t *trip) checkAbove(ctx context.Context) error {
-	d, err := t.destination(t.order.GetDestination())
-	if err != nil {
-		return err
-	}
 	var looks errgroup.Group
 	for above := path.Dir(t.order.GetFolder()); above != "."; above = path.Dir(above) {
 		looks.Go(func() error {
-			switch mark, err := readMark(ctx, d.In(above, t.moved)); {
+			switch mark, err := readMark(ctx, t.storage.In(above, t.moved)); {
 			case results.IsMark(mark):
 				return fmt.Errorf("the folder lies within /%s, which holds a task already: %w", above, errNested)
 			case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission): // where the stores may not read, they have not delivered
@@ -95,10 +96,6 @@ func (t *trip) checkAbove(ctx context.Context) error {
 // checkBelow looks for a task's mark in each folder below this one, a level at a time.
 func (t *trip) checkBelow(ctx context.Context) error {
 	const mostFolders, atOnce = 1000, 32
-	d, err := t.destination(t.order.GetDestination())
-	if err != nil {
-		return err
-	}
 	for level, seen := []string{t.order.GetFolder()}, 0; len(level) > 0; {
 		if seen += len(level); seen > mostFolders {
 			return fmt.Errorf("the folder has more than %d others within it, which are too many to search for another task's: %w", mostFolders, errNested)
@@ -108,7 +105,7 @@ func (t *trip) checkBelow(ctx context.Context) error {
 		looks.SetLimit(atOnce)
 		for i, folder := range level {
 			looks.Go(func() (err error) {
-				below[i], err = t.lookBelow(ctx, d.In(folder, t.moved), folder)
+				below[i], err = t.lookBelow(ctx, t.storage.In(folder, t.moved), folder)
 				return err
 			})
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/destination"
 	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/folder"
 )
@@ -39,6 +40,34 @@ func (c *Courier) checkTop(to *api.Destination) error {
 	return err
 }
 
+// A server's "no such file" is proof only if its disk is mounted and, in a cluster, every data server is up. Where a store cannot tell,
+// it leaves the claim to the leader, whose log says what has been delivered there.
+var (
+	errEmpty  = errors.New("the destination shows nothing at all")
+	errSpread = errors.New("the destination is a cluster")
+)
+
+// doubtServer fails with those of the two that apply.
+func (t *trip) doubtServer(ctx context.Context) (doubts error) {
+	empty, err := t.storage.LooksUnmounted(ctx)
+	switch url := t.storage.cfg.GetUrl(); {
+	case err != nil:
+		return err
+	case empty && t.remembers(url):
+		return api.Unmounted(t.storage.cfg)
+	case empty:
+		doubts = errEmpty
+	case !t.remembers(url):
+		if err := durable.WriteFile(t.memoryOf(url), []byte(url), 0o600); err != nil {
+			return err
+		}
+	}
+	if t.folder.IsSpread() {
+		return errors.Join(doubts, errSpread)
+	}
+	return doubts
+}
+
 func (c *Courier) remembers(key string) bool {
 	_, err := os.Stat(c.memoryOf(key))
 	return !errors.Is(err, fs.ErrNotExist)
@@ -58,7 +87,7 @@ func (c *Courier) survey(ctx context.Context, order *api.DeliveryOrder) (*api.To
 			if err := folder.CheckMounted(top); err != nil {
 				return err
 			}
-			return durable.WriteFile(probe, []byte("tess delivers here only while it sees this file.\n"), 0o644)
+			return durable.WriteFile(probe, []byte(destination.TopMarkText), 0o644)
 		case api.Survey_STEP_CONFIRM:
 			return errors.Join(durable.Rename(probe, filepath.Join(top, api.TopMark)), c.checkTop(d.cfg))
 		case api.Survey_STEP_DISCARD:

@@ -79,16 +79,21 @@ func (d *webDAV) write(ctx context.Context, w write) (err error) {
 	return err
 }
 
-func (d *webDAV) stage(ctx context.Context, w write) error {
-	var sum atomic.Uint32
-	put := request{method: http.MethodPut, url: d.url(w.part), size: w.Size, body: func() (io.ReadCloser, error) {
-		source, err := w.source(ctx)
-		return readCloser{io.TeeReader(source, summer{adler32.New(), &sum}), source}, err
-	}}
+func (d *webDAV) put(name string, size int64, body func() (io.ReadCloser, error)) request {
+	put := request{method: http.MethodPut, url: d.url(name), size: size, body: body}
 	// To keep a connection, Go sends the body after a redirect too, and an XRootD manager reads that as the next request.
-	if w.Size > 0 && (d.redirects.Load() || !d.takesFiles.Load()) {
+	if size > 0 && (d.redirects.Load() || !d.takesFiles.Load()) {
 		put.header, put.close = http.Header{"Expect": {"100-continue"}}, true
 	}
+	return put
+}
+
+func (d *webDAV) stage(ctx context.Context, w write) error {
+	var sum atomic.Uint32
+	put := d.put(w.part, w.Size, func() (io.ReadCloser, error) {
+		source, err := w.source(ctx)
+		return readCloser{io.TeeReader(source, summer{adler32.New(), &sum}), source}, err
+	})
 	if err := d.within(ctx, path.Dir(w.part), put); err != nil {
 		return err
 	}
