@@ -182,6 +182,28 @@ def start(task):
     task.scale = 5
     open(os.environ["STORE"] + "/logs/started", "a").close()
 
+class Calibrated(Size):
+    way = luigi.Parameter()
+    def output(self):
+        return law.LocalFileTarget(f"$STORE/work/{self.branch}.json"), law.LocalDirectoryTarget("$STORE/work")
+    def run(self):
+        os.makedirs(folder := self.output()[1].abspath, exist_ok=True)
+        found = "fit" in os.listdir(folder) if self.way == "list" else os.path.exists(f"{folder}/{self.way}")
+        self.output()[0].dump(found)
+
+class Workspace(law.ExternalTask):
+    def output(self):
+        return law.LocalDirectoryTarget("$STORE/work")
+
+class Fitted(Size):
+    writes = luigi.Parameter()
+    def requires(self):
+        return Workspace()
+    def run(self):
+        with open(f"{self.input().abspath}/{self.writes}", "a") as file:
+            file.write("more")
+        self.output().dump(0)
+
 class Sum(law.Task):
     def requires(self):
         return Count(offset=1, workflow="tess")
@@ -257,6 +279,24 @@ def test_a_folder_that_other_branches_share_is_neither_sent_nor_missed(law_run, 
         file.truncate(2 << 30)
     done = law_run("tasks.Chunks", "--workflow=tess", "--offset=0", "--branches=1")
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (["tasks.Calibrated", "--way=fit"], "cannot see"),  # bug 8102
+        (["tasks.Calibrated", "--way=list"], "cannot see"),
+        (["tasks.Calibrated", "--way=absent"], None),
+        (["tasks.Fitted", "--writes=fit"], "among its inputs"),  # bug 8103
+        (["tasks.Fitted", "--writes=new"], "among its inputs"),
+        (["tasks.Fitted", "--writes=.lock"], None),
+    ],
+)
+def test_a_branch_neither_misses_a_shared_file_nor_changes_an_input(law_run, tmp_path, arguments, cause):
+    (tmp_path / "store/work").mkdir(parents=True)
+    (tmp_path / "store/work/fit").write_text("5")
+    done = law_run(*arguments, "--workflow=tess", "--offset=0", "--branches=0")
+    assert (done.returncode != 0 and cause in done.stderr) if cause else done.returncode == 0, done.stderr
 
 
 def test_a_new_link_to_what_the_job_lacks_fails_its_branch(law_run):

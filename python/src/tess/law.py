@@ -20,7 +20,7 @@ from typing import Any, NamedTuple, cast
 import law
 import luigi
 
-from tess import comparing, lawconfig, lawfiles, modules, parcel, places
+from tess import comparing, lawconfig, lawfiles, ledger, modules, parcel, places
 from tess.command import UsageError
 from tess.executor import Executor
 from tess.task import TaskFailed
@@ -69,7 +69,7 @@ class _Branch(NamedTuple):
         return cls(type(task), task.param_kwargs, data, inputs + outputs, paths, lawfiles.pack(paths), links)
 
     def as_call(self) -> Any:
-        vars(call := functools.partial(_run, self))[parcel.BRINGS] = [*self.paths, *self.targets]
+        vars(call := functools.partial(_run, self))[parcel.BRINGS] = self.paths, self.targets
         return call
 
     def check(self, task: Any) -> None:
@@ -78,6 +78,13 @@ class _Branch(NamedTuple):
             other = other or (None if here == at_home else f"its target {at_home} is {here}")
         if other:
             raise RuntimeError(f"the branch differs in a job: {other}. Put what decides that in send or env")
+
+
+def _inputs(sent: list[str], outputs: list[str]) -> dict[str, lawfiles.Stamp]:
+    """Return the files that have come to a job and will not go back."""
+    files = {name: stamp for name, stamp in lawfiles.stamps(sent, sent).items() if stamp and not ledger.is_cache(name)}
+    by_path = {str(lawfiles.path_of(name, sent)): stamp for name, stamp in files.items()}
+    return {path: stamp for path, stamp in by_path.items() if not places.is_within(path, outputs)}
 
 
 def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str], dict[str, bytes]]:
@@ -89,6 +96,7 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str], dict[str, byt
     task = branch.kind(**branch.parameters)
     branch.check(task)
     before = lawfiles.stamps(outputs := _local(task.output()), branch.paths)
+    given = _inputs(branch.paths, outputs)
     links = {path: os.open(path, os.O_RDONLY) for path in branch.links}  # to tell one that is removed and made anew
     task.tess_files = list(files)
     task.trigger_event(luigi.Event.START, task)
@@ -100,6 +108,8 @@ def _run(branch: _Branch, *files: Path) -> tuple[bytes, list[str], dict[str, byt
         task.on_success()
     except Exception:  # it may want what only the caller's machine has, such as a mail server
         traceback.print_exc()
+    for path, _ in sorted(given.items() ^ _inputs(branch.paths, outputs).items(), key=str):
+        raise UsageError(f"the branch has changed {path} among its inputs, which would be lost: declare it an output")
     after = lawfiles.stamps(outputs, branch.paths)
     unchanged = {name for name, stamp in before.items() if stamp and stamp == after.get(name)}
     anew = {Path(path) for path, old in links.items() if not os.fstat(old).st_nlink}

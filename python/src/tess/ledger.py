@@ -28,7 +28,7 @@ _PROBED = re.compile(r"/(\.[^./][^/]*|__pycache__|matplotlibrc|rootlogon\.(C|py)
 # What Python and ROOT compile from a source, and make again when they need it.
 _COMPILED = re.compile(r"\.(pyc|so|pcm|nb[ci])$|_(C|cc|cpp|cxx|h)\.d$|/AutoDict_")
 # These list a folder for a pattern, a module or a mount, and not for all that is in it.
-_SEARCHERS = re.compile(r"glob |tess\.places |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)")
+_SEARCHERS = re.compile(r"glob |tess\.(places|lawfiles) |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)")
 _LOOKERS = "os", "posixpath", "collections.abc", "string"  # which look up variables for their callers
 
 
@@ -44,7 +44,8 @@ class Ledger:
         self.names, self._starts = set[str](), set[str]()
         self.whole = [*_STATE, *(os.path.join(layout.working, file) for file in code if file)]
         self.whole += [path for path in layout.sent if os.path.exists(path)]
-        self.brought: list[str] = []  # the paths that the function itself takes there and back
+        self.brought: list[str] = []  # the paths that the function itself takes there and back,
+        self.shared: list[str] = []  # and those that it only takes back, so that the job lacks what is there at home
         self.imported, self.kept = set[Lack](), set[Lack]()  # what the imports lacked, and those of it that count
         self._records: set[tuple[str, str]] = set()
         self._searched: set[str] = set()  # the folders that have been listed for a module or a pattern
@@ -91,7 +92,7 @@ class Ledger:
     def left(self) -> Iterator[str]:
         """Yield the caller's names for the files that calls have written and left, but for scratch and caches."""
         self._read()
-        temporary = [tempfile.gettempdir(), *self.brought]
+        temporary = [tempfile.gettempdir(), *self.brought, *self.shared]
         for path in sorted(path for kind, path in self._records if kind == "W" and not is_within(path, temporary)):
             is_new = (stamp := _stamp(path)) and stamp != self._set_up.get(path) and stamp[0] >= self._made_ns
             if is_new and not _COMPILED.search(path) and not self._is_probed(theirs := self._at_home(path)):
@@ -187,10 +188,15 @@ class Ledger:
                 yield glob.escape(theirs), frozenset(), 0
             elif kind == "G":
                 yield theirs, frozenset(self._at_home(os.path.normpath(p)) for p in glob.glob(path, recursive=True)), 0
-            elif kind == "L" and path not in made:
+            elif kind == "L" and (path not in made or is_within(theirs, self.shared)):
                 with suppress(OSError):
                     found = frozenset(os.path.join(theirs, name) for name in os.listdir(path))
                     yield os.path.join(glob.escape(theirs), "*"), found, os.stat(path).st_ino
+
+
+def is_cache(path: str) -> bool:
+    """Tell what a package makes by itself, and makes again, by its path within one of the user's folders."""
+    return bool(_COMPILED.search(path) or _PROBED.search(path))
 
 
 def _stamp(path: str) -> tuple[int, int] | None:

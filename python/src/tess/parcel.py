@@ -30,7 +30,7 @@ FOR_MAPS = "numpy.random", "numpy.ma", "awkward", "uproot", "tess.source"
 RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
 # An attribute of a function that reads `chunk.url` itself, and is called for empty files too. It gives Given.files.
 READS = "tess_reads"
-BRINGS = "tess_brings"  # an attribute of a call, with the paths that it takes to its job or home
+BRINGS = "tess_brings"  # an attribute of a call, with the paths that it takes to its job, and those only from it
 MOST_READ = 16 << 20  # bytes of input files that go home with a witness
 _MOST_PLAIN = 4_000_000  # bytes of a witness that are not compressed, which would take longer than most calls
 EXIT_FINAL = 86  # given as --final-exit, so the grid does not try such a job again

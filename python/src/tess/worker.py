@@ -119,7 +119,7 @@ def _usage() -> tuple[float, int]:
 def _call(output: Path, inputs: list[Path]) -> None:
     got = _load()
     work, began = got.value, _usage()[0]
-    got.ledger.brought += getattr(work.fn, parcel.BRINGS, [])
+    got.ledger.brought, got.ledger.shared = getattr(work.fn, parcel.BRINGS, ([], []))
     try:
         value, trace = Guard(_set_up(got)).call(lambda: work.call(parcel.Given(files=inputs))), ""
         evidence = _noted(got)
