@@ -254,7 +254,7 @@ func (r *reconciler) offerOrphans(task uint64) {
 func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {
 	if j != nil && j.State == queue.Running {
 		spec := r.backlog.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end))
-		spec.CutFrom = spec.End // its place is taken as a whole
+		spec.Live, spec.CutFrom = true, spec.End // its place is taken as a whole
 		spec.Done = max(spec.Done, a.usage.GetSavedS())
 		if a.pilot.expired && a.pilot.hungUp == 0 {
 			spec.Region = a.pilot.region

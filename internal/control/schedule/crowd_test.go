@@ -9,7 +9,8 @@ func TestJobsOfCountlessMemorySizesMakeFewClassesAndTakeWhatTheyAsk(t *testing.T
 	for i := range specs {
 		specs[i].Needs.Memory = gib + int64(jobs-i)
 	}
-	g.join(Machine{Resources: Resources{Cores: 1, Memory: 8 * gib}, Region: "a", Tags: []string{"other"}, OneUser: true, User: "other"})
+	busy := g.join(Machine{Resources: Resources{Cores: 1, Memory: 8 * gib}, Region: "a", Tags: []string{"other"}})
+	g.expect([2]uint64{g.submit(Task{User: "other"}, Job{}), busy})
 	task := g.submit(Task{User: "u"}, specs...)
 	g.expect()
 	classes := map[any]bool{}

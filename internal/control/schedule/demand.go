@@ -1,39 +1,26 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"example.org/tess/internal/control/schedule/state"
 )
 
-// A supply is pilots that a factory could start. Jobs that fit them enter the window, and the planner
-// may stage for them, but nothing is bound to them.
-type supply struct {
-	shape  *state.Shape
-	pilots int
-}
-
 // SetSupply records that a factory could start so many more pilots like m. Zero withdraws its offer.
 func (s *Scheduler) SetSupply(factory string, m Machine, pilots int) {
-	old, had := s.supplies[factory]
-	delete(s.supplies, factory)
-	if pilots > 0 {
-		sh := s.state.Shape(s.state.Region(m.Region), m)
-		sh.Potential += pilots
-		sh.Factories++
-		sh.Widen(state.LimitsOf(m))
-		sh.Region.Potential += pilots * sh.Slot.Cores
-		s.state.Version++
-		s.supplies[factory] = supply{sh, pilots}
+	old := s.supplies[factory]
+	if delete(s.supplies, factory); pilots > 0 {
+		s.supplies[factory] = s.state.Offer(m, pilots)
 	}
-	if had {
-		old.shape.Potential -= old.pilots
-		old.shape.Factories--
-		old.shape.Stale = true
-		old.shape.Region.Potential -= old.pilots * old.shape.Slot.Cores
-		s.state.Retire(old.shape)
+	if old != nil {
+		s.state.Withdraw(old)
 	}
 }
+
+// fillsPerOffer bounds the time for which a factory's question keeps the leader reading.
+const fillsPerOffer = 32
 
 // Wanted returns how many of a factory's potential pilots, like m and with life seconds to live, would find
 // work now. Idle pilots have taken what fits them already. A job that several factories could run is shared among them.
@@ -43,25 +30,27 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 	if !ok {
 		return 0
 	}
-	for s.fill() && len(s.state.Window) < l.pilots*m.Cores {
+	for n := 0; n < fillsPerOffer && s.fill() && len(s.state.Window) < l.Pilots*m.Cores; n++ {
 	}
 	s.stager.Greet(s.place)
-	whole := state.Size{Resources: m.Resources, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
-	whole.Band = s.state.RegionBand(l.shape.Region).Least(s.state.ReadBand(l.shape.Region, m.Site))
-	next := []state.Pilot{{Machine: m}}
-	if len(likely) > 0 {
-		next = make([]state.Pilot, len(likely))
-		for i := range likely {
-			next[i].Machine = likely[i]
+	whole := state.Size{Resources: m.Resources, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.Shape), Tags: l.Shape.Bits | state.NarrowBit}
+	whole.Band = s.state.RegionBand(l.Shape.Region).Least(s.state.ReadBand(l.Shape.Region, m.Site))
+	if len(likely) == 0 {
+		likely = []Machine{m}
+	}
+	next := make([]*state.Pilot, len(likely))
+	for i, m := range likely {
+		if next[i] = (&state.Pilot{Machine: m}); m.OneUser {
+			next[i].Only = cmp.Or(s.state.Users[m.User], &state.User{})
 		}
 	}
 	var pilots float64
 	counted := map[*state.User]int{}
 	for _, j := range s.state.Window {
-		if j.Spots[l.shape.Region.Index].Lane == nil || !j.Need.Fits(whole) || !j.Class.Fits(l.shape) {
+		if j.Spots[l.Shape.Region.Index].Lane == nil || !j.Need.Fits(whole) || !j.Class.Fits(l.Shape) {
 			continue
 		}
-		if !startsFor(l.shape, j) || !s.anyTakes(next, j) {
+		if !startsFor(l.Shape, j) || !slices.ContainsFunc(next, func(p *state.Pilot) bool { return p.Serves(j) && !s.state.Avoids(j, p) }) {
 			continue
 		}
 		if u := j.Task.Owner; s.state.MostRunning(u) < math.MaxInt {
@@ -72,55 +61,39 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 		}
 		factories := 0
 		for _, sh := range j.Class.Shapes {
-			if j.Spots[sh.Region.Index].Lane != nil && startsFor(sh, j) {
-				factories += sh.Factories
+			if sh == l.Shape || j.Spots[sh.Region.Index].Lane != nil && startsFor(sh, j) && s.state.Could(sh, j) {
+				factories += sh.Factories()
 			}
 		}
 		pilots += s.slotsFor(j) / math.Floor(1/j.Need.PartOf(m.Resources)+1e-9) / float64(factories)
-		if pilots >= float64(l.pilots) {
-			return l.pilots
+		if pilots >= float64(l.Pilots) {
+			return l.Pilots
 		}
 	}
 	for _, v := range s.races.exposed {
-		if j := v.Job; l.shape.Site == nil && s.steward.Exposed(v) && s.steward.Covers(l.shape, whole, v) && startsFor(l.shape, j) && servesOwner(next, j) {
+		if j := v.Job; l.Shape.Site == nil && s.steward.Exposed(v) && s.steward.Covers(l.Shape, whole, v) && startsFor(l.Shape, j) && served(next, j) {
 			pilots += 1 / math.Floor(1/j.Need.PartOf(m.Resources)+1e-9) / float64(steadyFactories(j))
 		}
 	}
-	return min(int(math.Ceil(pilots-1e-6)), l.pilots)
+	return min(int(math.Ceil(pilots-1e-6)), l.Pilots)
 }
 
 // steadyFactories counts those whose machines fit j, and are never reclaimed.
 func steadyFactories(j *state.Job) (n int) {
 	for _, sh := range j.Class.Shapes {
 		if sh.Site == nil {
-			n += sh.Factories
+			n += sh.Factories()
 		}
 	}
 	return n
 }
 
-// servesOwner reports whether one of some pilots serves j's owner.
-func servesOwner(pilots []state.Pilot, j *state.Job) bool {
-	for i := range pilots {
-		if m := &pilots[i].Machine; !m.OneUser || m.User == j.Task.Owner.Name {
-			return true
-		}
-	}
-	return false
+func served(pilots []*state.Pilot, j *state.Job) bool {
+	return slices.ContainsFunc(pilots, func(p *state.Pilot) bool { return p.Serves(j) })
 }
 
 // startsFor reports whether j is reason to start a pilot of a shape that it fits. GPUs are not taken from a site for their cores alone.
 func startsFor(sh *state.Shape, j *state.Job) bool { return sh.Slot.GPUs == 0 || j.Need.GPUs > 0 }
-
-// anyTakes reports whether one of some pilots serves j's owner, and is not avoided by j.
-func (s *Scheduler) anyTakes(pilots []state.Pilot, j *state.Job) bool {
-	for i := range pilots {
-		if servesOwner(pilots[i:i+1], j) && !s.state.Avoids(j, &pilots[i]) {
-			return true
-		}
-	}
-	return false
-}
 
 // slotsFor is how many slots are worth starting for j: one, or if it is divisible, one for each ten leases of it.
 func (s *Scheduler) slotsFor(j *state.Job) float64 {

@@ -36,7 +36,7 @@ const offersTried = 32
 // Queued returns about how many of a task's jobs wait.
 func (s *Scheduler) Queued(task uint64) int {
 	if t := s.tasks[task]; t != nil {
-		return len(t.Waiting) + t.Outside + t.Aside
+		return len(t.Waiting) + t.Outside + t.Parked + t.Aside
 	}
 	return 0
 }
@@ -46,12 +46,12 @@ func (s *Scheduler) Holdups(task uint64, pick int, h *Holdups) {
 	t, g := s.tasks[task], s.state
 	*h = Holdups{Cores: max(t.Needs.Cores, 1), Capped: t.Owner.Capped, In: h.In[:0], Awaits: -1}
 	if len(t.Waiting) == 0 {
-		h.Unfit = t.LacksMachines()
+		h.Unfit = t.Parked > 0 || t.LacksMachines()
 		return
 	}
 	j := t.Waiting[pick%len(t.Waiting)]
 	h.Cores, h.Unfit = max(j.Need.Cores, 1), !slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool {
-		return sh.Pilots > 0 && sh.HasRoom(j) && sh.HasTime(j, g.Now) && j.Need.Life <= g.Life(sh)
+		return sh.Pilots > 0 && g.Could(sh, j) && j.Need.Life <= g.Life(sh)
 	})
 	if j.Home != nil && j.Spots[j.Home.Index].Absent > 0 {
 		h.Awaits = j.Home.Index
@@ -70,7 +70,7 @@ func (s *Scheduler) holdup(j *state.Job, r *state.Region, pick int) Holdup {
 		}
 		p := pilots[pick%len(pilots)]
 		switch {
-		case p.Free.Cores == 0 || !j.Need.Within(p.Free.Resources) || !j.Need.Fits(g.Vacant(p)):
+		case p.Free.Cores == 0 || !j.Need.Within(p.Free.Resources) || !g.Suits(p, j):
 			continue
 		case spot.Choked || !j.Need.Band.Within(g.WritingBand(p)): // and so its inputs are not sent for
 			return NoWayOut

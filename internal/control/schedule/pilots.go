@@ -15,9 +15,12 @@ func (s *Scheduler) SetPilot(id uint64, m Machine) {
 		s.state.Speeds.Join(p)
 		s.state.Refresh(p)
 	}
-	p.Machine.Deadline = m.Deadline
+	if p.Machine.Deadline != m.Deadline {
+		p.Machine.Deadline = m.Deadline
+		s.state.Redescribe(p)
+	}
 	if m.OneUser && m.User != "" && p.Only == nil {
-		p.Serve(s.user(m.User))
+		s.state.Serve(p, s.user(m.User))
 		s.state.Refresh(p)
 	}
 }

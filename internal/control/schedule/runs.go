@@ -82,7 +82,7 @@ func (s *Scheduler) start(j *state.Job, p *state.Pilot, at float64) {
 	p.SpareSince = g.Now
 	p.Free.Disk -= j.Need.Disk
 	if p.Machine.OneUser && p.Only == nil {
-		p.Serve(j.Task.Owner)
+		g.Serve(p, j.Task.Owner)
 	}
 	g.Charge(j.Task.Owner, 1, j.Need.Cores)
 	g.Expect(j, 1)

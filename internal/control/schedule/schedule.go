@@ -31,10 +31,9 @@ type Scheduler struct {
 	jobs     map[jobNumber]*state.Job // the first of each job's units in the window
 	runs     map[AttemptID]*state.Run
 	pinned   map[AttemptID]*state.Job // by Pin
-	supplies map[string]supply        // by factory
+	supplies map[string]*state.Supply // by factory
 	homing   homings
 	bound    []Binding // since the last Match
-	inputs   int       // of the jobs in the window
 	sweep    sweep
 	races    races
 	holds    holds
@@ -47,7 +46,7 @@ type Scheduler struct {
 func New(cfg Config, source Source) (*Scheduler, error) {
 	s := &Scheduler{
 		state: state.NewGrid(source), tasks: map[uint64]*state.Task{}, jobs: map[jobNumber]*state.Job{}, runs: map[AttemptID]*state.Run{},
-		pinned: map[AttemptID]*state.Job{}, supplies: map[string]supply{}, unplaced: unplaced{queued: map[spot]bool{}},
+		pinned: map[AttemptID]*state.Job{}, supplies: map[string]*state.Supply{}, unplaced: unplaced{queued: map[spot]bool{}},
 	}
 	s.holds.byUser = map[*state.User]*holder{}
 	s.stocks = Stocks{s: s, aside: map[JobID]*asideJob{}}
@@ -152,7 +151,7 @@ func (s *Scheduler) Match() (bound []Binding, more bool) {
 		more = more || len(r.Fresh) > 0
 	}
 	bound, s.bound = s.bound, nil
-	return bound, more || s.stager.Greeting() || len(bound) > 0 && len(s.state.Feeds) > 0
+	return bound, more || s.stager.Greeting() || len(bound) > 0 && s.state.HasUnread()
 }
 
 // Trims returns those that have been decided since the last call. Call it after Match.

@@ -78,7 +78,7 @@ func TestAFullWindowTakesOnlySoManyInputsOfSmallTasks(t *testing.T) {
 	for n := 0; more && n < 100; n++ {
 		_, more = g.Match()
 	}
-	if more || g.inputs > 150_000 {
-		t.Errorf("the window has %d inputs, and the scheduler is still busy: %v", g.inputs, more)
+	if inputs := len(g.state.Window) * len(wide.Inputs); more || inputs > 150_000 {
+		t.Errorf("the window has %d inputs, and the scheduler is still busy: %v", inputs, more)
 	}
 }

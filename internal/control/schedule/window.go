@@ -8,12 +8,10 @@ import (
 )
 
 const (
-	// The window holds defaultWindow jobs, or windowPerCore for each core, up to maxWindow.
+	// The window holds defaultWindow jobs, or windowPerCore for each core, up to maxWindow. A job with many inputs counts as several.
 	defaultWindow = 30_000
 	windowPerCore = 4
-	// It is also full when its jobs have inputsPerJob times that many inputs.
-	inputsPerJob = 12
-	maxWindow    = 1_000_000
+	maxWindow     = 1_000_000
 	// chunk is the number of jobs read at once, and chunksPerFill bounds the time of one Match.
 	chunk         = 32
 	chunksPerFill = 16
@@ -54,7 +52,7 @@ func (s *Scheduler) Reread(task uint64) {
 // HasWaiting reports whether an open task has units in the window, or jobs that have yet to be read.
 func (s *Scheduler) HasWaiting(task uint64) bool {
 	t := s.tasks[task]
-	return len(t.Waiting) > 0 || t.Outside > 0 || t.Aside > 0
+	return len(t.Waiting) > 0 || t.Outside+t.Parked+t.Aside > 0
 }
 
 // HasPieces reports whether pieces of a task's jobs wait in the window, or may since none of its jobs has been read.
@@ -121,44 +119,59 @@ func (s *Scheduler) find(id JobID, test func(*state.Job) bool) *state.Job {
 	return j
 }
 
-// fill tops the window up from the feeds that have least in it, and reports whether more is to come.
+// fill tops the window up, evens out its users' parts, and reports whether more is to come.
 func (s *Scheduler) fill() (more bool) {
-	limit := max(s.state.Config.Window, min(windowPerCore*s.state.Cores, maxWindow))
-	full := func() bool { return len(s.state.Window) >= limit || s.inputs >= inputsPerJob*limit }
-	enough := max(s.state.Config.Window, len(s.state.Window)) + chunksToGrow*chunk
-	for _, r := range s.state.Regions {
+	g := s.state
+	limit := max(g.Config.Window, min(windowPerCore*g.Cores, maxWindow)) * state.LightJob
+	enough := max(g.Config.Window, len(g.Window)) + chunksToGrow*chunk
+	for _, r := range g.Regions {
 		enough += r.Cores - r.Busy
 	}
-	for range chunksPerFill {
-		if len(s.state.Feeds) == 0 {
-			return false
-		}
-		f, n := s.state.Feeds[0], uint32(chunk)
-		if full() {
-			s.state.Brim()
-			f = s.state.Feeds[0]
-			if fits := float64(len(s.state.Window)-limit) < f.Overfills()*float64(limit) && s.inputs < inputsPerJob*limit; !fits && !f.Pressing() {
-				return false
-			}
-			n = state.FeedFloor
-		} else if len(s.state.Window) >= enough {
+	more = g.Unpark()
+	for n := range chunksPerFill {
+		if len(g.Window) >= enough {
 			break
 		}
-		sp := s.state.Next(f, n)
-		for _, j := range s.state.Queue.Waiting(sp.Task.ID, sp.From, sp.To) {
-			if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *state.Job) bool { return overlaps(o, j) }) != nil {
-				continue
+		before := g.Load()
+		claim, ok := g.NextClaim(limit-before, chunk, n%2 == 1)
+		if !ok {
+			return more
+		}
+		s.read(claim, limit)
+		for owed := g.Load() - before; owed > 0; {
+			j := claim.Payment()
+			if j == nil {
+				break
 			}
-			own := s.state.Feed(sp.Task, j.Needs)
-			crowded := (own != f || s.inputs >= inputsPerJob*limit) && full() && !own.Presses(sp.Task)
-			if crowded || len(own.Class.Shapes) == 0 {
-				s.state.Postpone(own, state.Span{Task: sp.Task, From: j.ID.Job, To: j.ID.Job + 1})
-			} else {
-				s.stocks.enter(sp.Task, j)
-			}
+			owed -= j.Weight()
+			s.drop(j)
+			g.Postpone(j.Feed, j.Span())
 		}
 	}
 	return true
+}
+
+// read sorts the jobs of a claim's span. Those of its own feed enter the window as far as it has room.
+func (s *Scheduler) read(c state.Claim, limit int) {
+	g, t, until, found := s.state, c.Task, s.state.Load()+c.Room, false
+	for _, j := range g.Queue.Waiting(t.ID, c.From, c.To) {
+		if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *state.Job) bool { return overlaps(o, j) }) != nil {
+			continue
+		}
+		own := g.Feed(t, j.Needs)
+		if len(own.Class.Shapes) == 0 || own != c.Feed && g.Load() >= limit {
+			g.Postpone(own, state.Span{Task: t, From: j.ID.Job, To: j.ID.Job + 1})
+		} else if !g.ParkUnit(t, own, j) {
+			if found = found || own == c.Feed; own == c.Feed && g.Load() >= until {
+				g.Unread(own, state.Span{Task: t, From: j.ID.Job, To: c.To})
+				break
+			}
+			s.stocks.enter(t, j)
+		}
+	}
+	if !found {
+		g.Scan(t, c.Feed)
+	}
 }
 
 // newJob makes the record of a unit. Steps that are saved count for nothing, and nor do their inputs.
@@ -171,7 +184,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	t.Spread.Note(spec.ID.Job, spec.Dataset)
 	g.Serial++
 	j := &state.Job{
-		ID: spec.ID, Serial: g.Serial, Task: t, Feed: f, Class: f.Class, Entered: g.Now, Inputs: make([]state.Input, len(spec.Inputs)),
+		ID: spec.ID, Serial: g.Serial, Task: t, Feed: f, Class: f.Class, Entered: g.Now, Fitted: g.Now, Live: spec.Live, Inputs: make([]state.Input, len(spec.Inputs)),
 		Need:  state.Size{Resources: spec.Needs.Max(f.Class.Slot), MachineDisk: t.MachineDisk(spec.Needs.Disk), Time: spec.Needs.Time},
 		Steps: state.Steps{Next: spec.ID.Piece, End: spec.End, All: spec.Steps, CutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), Share: 1, Room: spec.Room, Sparse: spec.Sparse},
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
@@ -227,7 +240,6 @@ func (s *Scheduler) narrow(j *state.Job, next, end uint32) {
 
 func (s *Scheduler) countWaiting(j *state.Job, sign int) {
 	s.state.Count(j, sign)
-	s.inputs += sign * len(j.Inputs)
 	s.state.Work += float64(sign) * j.Work()
 	j.Task.Owner.Waiting += float64(sign) * j.Work()
 	s.state.Enqueue(j, sign)

@@ -148,11 +148,7 @@ func (m *Matcher) outgrown(j *state.Job, p *state.Pilot) bool {
 
 // Takes reports whether p may start j now, if j fits.
 func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
-	u, r := j.Task.Owner, p.Shape.Region
-	if finishing := p.Machine.Finishing; finishing != nil && (!j.OfCutJob() || !finishing(j.Task.ID)) {
-		return false
-	}
-	return j.Task.KeptUntil <= m.Now && !u.Capped && (p.Only == nil || p.Only == u) && !m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, r)
+	return p.Serves(j) && j.Task.KeptUntil <= m.Now && !j.Task.Owner.Capped && !m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, p.Shape.Region)
 }
 
 // choose returns the job that p should start now, if any.

@@ -115,7 +115,7 @@ func (m *Matcher) awaitsPilots(j *state.Job) bool {
 func (m *Matcher) mayRunSteady(j *state.Job, r *state.Region) bool {
 	near := j.Spots[r.Index].Lack == 0 || j.Streamed == r || j.Home == nil
 	return near && !j.Spots[r.Index].Avoided && j.Class.AnyShape(r, func(sh *state.Shape) bool {
-		return sh.Site == nil && sh.Pilots > 0 && sh.HasRoom(j) && sh.HasTime(j, m.Now)
+		return sh.Site == nil && sh.Pilots > 0 && m.Could(sh, j)
 	})
 }
 
@@ -188,9 +188,7 @@ func (m *Matcher) guessTime(j *state.Job) {
 	}
 	var longest float64
 	for _, sh := range j.Class.Shapes {
-		if sh.HasRoom(j) {
-			longest = max(longest, sh.Deadline-m.Now)
-		}
+		longest = max(longest, m.TimeFor(sh, j))
 	}
 	if guess := min(float64(j.Length), longest/2); guess < j.Need.Time*0.75 || guess > j.Need.Time*1.25 {
 		j.Need.Time, j.Guessed = guess, true

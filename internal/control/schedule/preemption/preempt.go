@@ -30,8 +30,7 @@ func (p *Preempter) roomOn(pl *state.Pilot, j *state.Job, givesWay func(*state.R
 		}
 	}
 	slices.SortStableFunc(leaving, func(a, b *state.Run) int { return cmp.Compare(p.worst(a), p.worst(b)) })
-	free := pl.Free
-	free.Time, free.Life = p.TimeLeft(pl), p.Life(pl.Shape)
+	free := p.Room(pl)
 	for i, v := range leaving {
 		free.Resources = free.Plus(1, v.Job.Need.Slot())
 		if j.Need.Fits(free) {

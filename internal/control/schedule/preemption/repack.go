@@ -82,7 +82,7 @@ func lodge(runs []*state.Run, hosts []*vacancy) bool {
 		j := run.Job
 		for _, h := range slices.Backward(hosts) {
 			// A job that is fed over the link would have to win its share of it again.
-			if run.Movable && j.Streamed == nil && h.Machine.Finishing == nil && j.Need.Fits(h.room) && j.Class.Fits(h.Shape) && (h.Only == nil || h.Only == j.Task.Owner) {
+			if run.Movable && j.Streamed == nil && h.Machine.Finishing == nil && j.Need.Fits(h.room) && j.Class.Fits(h.Shape) && h.Serves(j) {
 				h.admit(j, 1)
 				taken = append(taken, h)
 				break

@@ -218,7 +218,7 @@ func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot)
 // mayStart reports whether p, whose shape fits j, could start it now.
 func (s *Steward) mayStart(j *state.Job, p *state.Pilot) bool {
 	p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
-	return p.Machine.Finishing == nil && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
+	return p.Machine.Finishing == nil && j.Need.Fits(p.Free) && p.Serves(j) && !s.Avoids(j, p) &&
 		j.Need.Band.Within(s.ReadBand(p.Shape.Region, p.Machine.Site))
 }
 

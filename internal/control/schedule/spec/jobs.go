@@ -79,6 +79,8 @@ type Job struct {
 	Interrupted int
 	// Untried says that it is a whole job that has had no attempt.
 	Untried bool
+	// Live says that its last attempt is live in the queue, which therefore does not list it as waiting.
+	Live bool
 	// Region, if set, may be running it with no word to the leader: it has it in stock, or has its last attempt.
 	Region string
 	// Rival, in a unit that is adopted, is the number of another live attempt of the same steps. The later of the two races the earlier.

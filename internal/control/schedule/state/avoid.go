@@ -117,7 +117,7 @@ func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 	open := func(in *Region) bool {
 		return (r == nil || in == r) && (len(in.Caches) > 0 || j.Spots[in.Index].Lane != nil || s.Now-j.Entered < cachelessLeases*s.Config.Lease)
 	}
-	fits := func(p *Pilot) bool { return need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) }
+	fits := func(p *Pilot) bool { return need.Fits(s.Vacant(p)) && p.Serves(j) }
 	found := j.Class.AnyShape(r, func(sh *Shape) bool {
 		if !open(sh.Region) || s.Life(sh) < life {
 			return false

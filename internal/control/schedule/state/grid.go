@@ -31,11 +31,10 @@ type Grid struct {
 	Version   int                // counts changes to the shapes
 	Serial    uint64             // orders users and jobs by arrival
 
-	Window   []*Job   // the waiting jobs that are planned for, in no particular but a repeatable order
-	Feeds    feedHeap // feeds that have jobs outside the window and fit some pilot
-	outside  unread   // in those feeds
-	brimming bool     // see Brim
-	runnable int      // feeds that fit some pilot, and have jobs in the window or outside
+	Window   []*Job // the waiting jobs that are planned for, in no particular but a repeatable order
+	outside  unread // in the feeds that fit some pilot
+	runnable int    // feeds that fit some pilot, and have jobs in the window or outside
+	division
 
 	Pilots  map[uint64]*Pilot
 	away    []away // oldest first
@@ -77,8 +76,8 @@ type outlook struct {
 func NewGrid(source spec.Source) *Grid {
 	return &Grid{
 		Queue: source, anyone: &User{}, Caches: map[string]*Cache{}, Files: map[uint64]*File{}, classes: map[classKey]*Class{},
-		Columns: map[uint64]*Columns{},
-		Users:   map[string]*User{}, members: map[string]float64{}, Pilots: map[uint64]*Pilot{}, Sites: map[string]*forecast.Reclaims{},
+		Columns: map[uint64]*Columns{}, division: division{lots: map[lotKey]*Lot{}},
+		Users: map[string]*User{}, members: map[string]float64{}, Pilots: map[uint64]*Pilot{}, Sites: map[string]*forecast.Reclaims{},
 	}
 }
 

@@ -11,11 +11,12 @@ import (
 // A task is one whose jobs may run.
 type Task struct {
 	spec.Task
-	Owner    *User
-	Waiting  []*Job // those in the window
-	Outside  int    // the jobs in its spans
-	Aside    int    // those that are left to regions which are away
-	backlogs []*backlog
+	Owner   *User
+	Waiting []*Job // those in the window
+	Outside int    // the jobs in its spans
+	Aside   int    // those that are left to regions which are away
+	Parked  int    // and those that fit no pilot
+	taskLots
 	RunTimes forecast.Task
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
@@ -99,6 +100,10 @@ type Job struct {
 	Reserved         *Pilot // which is making room for it
 	Sibling          *Job   // the next waiting unit of the same job
 	InWindow, InTask int32
+	lot              *Lot // nil if it cannot go back among the spans
+	inLot            int32
+	Live             bool    // as in spec.Job
+	Fitted           float64 // when a pilot was last known to suit it
 	Stock            *Region // whose relays may start it
 	InStock          int32
 	Untried          bool // it is a whole job that has had no attempt

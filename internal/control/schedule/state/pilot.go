@@ -168,23 +168,14 @@ func (p *Pilot) Reuse(u *User) {
 	}
 }
 
-// sampled is how many of an offer's pilots must lack the time or the disk for a job, for all to be taken to.
-const sampled = 8
-
 // SteadyFreeFor counts the cores of r that run nothing and are never reclaimed, but for those that are known to be of no use to j.
 func (s *Grid) SteadyFreeFor(j *Job, r *Region) int {
 	free := r.SteadyFree
-	fits := func(p *Pilot) bool {
-		room := p.Free
-		room.Time, room.Life = s.TimeLeft(p), Steady
-		return j.Need.Fits(room)
-	}
 	for _, o := range r.Offers {
 		if free <= 0 {
 			break
 		}
-		if o.shape.Site == nil && (!j.Class.Slot.Within(o.slot) || o.only != nil && o.only != j.Task.Owner || !j.Class.Fits(o.shape) ||
-			!slices.ContainsFunc(o.Pilots[:min(len(o.Pilots), sampled)], fits)) {
+		if o.shape.Site == nil && !s.fillsOffer(j, o) {
 			free -= o.slot.Cores * len(o.Pilots)
 		}
 	}

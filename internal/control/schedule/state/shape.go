@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -12,59 +11,50 @@ import (
 // A shape is the pilots of one region that have the same resources, but for disk, and the same tags.
 type Shape struct {
 	shapeKey
-	tags []string
-	Bits uint64
-	limits
+	tags      []string
+	Bits      uint64
 	Pilots    int
 	Potential int     // pilots that factories could start
-	Factories int     // those factories
-	Stale     bool    // a pilot has left since its limits were worked out
 	emptied   float64 // when the last of its pilots left
 	members   []*Pilot
+	supplies  []*Supply
 	hosts     map[string]int
+
+	anyone limits            // of its machines that serve anyone
+	own    map[string]limits // and of those that serve one user
+	stale  bool              // they may promise too much
 }
 
-// limits are the most of each resource and the latest deadline among some pilots.
-type limits struct {
-	most     spec.Resources
-	Deadline float64
+// A Supply is pilots that a factory could start. Jobs that fit them enter the window, and the planner
+// may stage for them, but nothing is bound to them.
+type Supply struct {
+	spec.Machine
+	Pilots int
+	Shape  *Shape
 }
 
-// Widen raises l to cover o.
-func (l *limits) Widen(o limits) {
-	l.most, l.Deadline = l.most.Max(o.most), max(l.Deadline, o.Deadline)
+// Factories counts those that could start pilots of the shape.
+func (sh *Shape) Factories() int { return len(sh.supplies) }
+
+// Offer records that a factory could start so many pilots like m.
+func (s *Grid) Offer(m spec.Machine, pilots int) *Supply {
+	sh := s.Shape(s.Region(m.Region), m)
+	offered := &Supply{m, pilots, sh}
+	sh.supplies, sh.Potential = append(sh.supplies, offered), sh.Potential+pilots
+	sh.Region.Potential += pilots * sh.Slot.Cores
+	sh.widen(m)
+	s.Version++
+	s.recheckParked()
+	return offered
 }
 
-// HasRoom reports whether l has the resources for j.
-func (l *limits) HasRoom(j *Job) bool {
-	return j.Need.WithDisk(j.Need.MachineDisk).Within(l.most)
+// Withdraw undoes Offer.
+func (s *Grid) Withdraw(offered *Supply) {
+	sh := offered.Shape
+	sh.supplies, sh.Potential, sh.stale = Without(sh.supplies, offered), sh.Potential-offered.Pilots, true
+	sh.Region.Potential -= offered.Pilots * sh.Slot.Cores
+	s.retire(sh)
 }
-
-// HasTime reports whether l's deadline leaves the time that j needs.
-func (l *limits) HasTime(j *Job, now float64) bool {
-	return j.Need.Time == 0 || j.Need.Time <= l.Deadline-now
-}
-
-// LimitsOf returns those of one machine.
-func LimitsOf(m spec.Machine) limits { return limits{m.Resources, cmp.Or(m.Deadline, Never)} }
-
-// ReviewLimits narrows the limits of shapes to those of the pilots that are left.
-func (s *Grid) ReviewLimits() {
-	for _, r := range s.Regions {
-		for _, sh := range r.shapes {
-			if sh.Stale && sh.Potential == 0 && len(sh.members) <= maxReviewed {
-				sh.limits, sh.Stale = limits{}, false
-				for _, p := range sh.members {
-					sh.Widen(LimitsOf(p.Machine))
-				}
-				s.Version++
-			}
-		}
-	}
-}
-
-// maxReviewed is the most pilots that a shape may have for its limits to be narrowed. Among more, some will be fresh.
-const maxReviewed = 1000
 
 type shapeKey struct {
 	Region *Region
@@ -103,7 +93,8 @@ func (s *Grid) JoinShape(p *Pilot) *Shape {
 	r := s.Region(m.Region)
 	sh := s.Shape(r, m)
 	p.inShape, sh.members = len(sh.members), append(sh.members, p)
-	sh.Widen(LimitsOf(m))
+	sh.widen(m)
+	s.recheckParked()
 	sh.Pilots++
 	s.Version++
 	sh.hosts[m.Host]++
@@ -118,7 +109,7 @@ func (s *Grid) LeaveShape(p *Pilot) {
 	n := len(sh.members) - 1
 	sh.members[p.inShape], sh.members[n].inShape = sh.members[n], p.inShape
 	sh.members = slices.Delete(sh.members, n, n+1)
-	sh.Stale = true
+	sh.stale = true
 	s.countShape(sh, -1)
 	sh.free(-p.Free.Cores)
 	sh.hosts[host]--
@@ -128,34 +119,11 @@ func (s *Grid) LeaveShape(p *Pilot) {
 	if sh.Pilots--; sh.Pilots == 0 {
 		sh.emptied = s.Now
 	}
-	s.Retire(sh)
+	s.retire(sh)
 }
 
-// Welcomes reports whether a machine of the shape that is large enough for j takes new work, or could be started.
-func (sh *Shape) Welcomes(j *Job) bool {
-	return sh.HasRoom(j) && (sh.Potential > 0 || slices.ContainsFunc(sh.members, func(p *Pilot) bool {
-		return p.Machine.Finishing == nil && j.Need.WithDisk(j.Need.MachineDisk).Within(p.Machine.Resources)
-	}))
-}
-
-// ShrinkDisk has a job that may do with less ask for no more disk than the largest machine has. It first waits a lease, to hear of them all.
-func ShrinkDisk(s *Grid, j *Job) {
-	if j.LeastDisk == 0 || s.Now-j.Entered < s.Config.Lease {
-		return
-	}
-	var most int64
-	for _, sh := range j.Class.Shapes {
-		if j.Need.WithDisk(0).Within(sh.most) {
-			most = max(most, j.Task.JobDisk(sh.most.Disk))
-		}
-	}
-	if j.LeastDisk <= most && most < j.Need.Disk {
-		j.Need.Disk, j.Need.MachineDisk = most, j.Task.MachineDisk(most)
-	}
-}
-
-// Retire forgets a shape if it has no pilots and none could be started.
-func (s *Grid) Retire(sh *Shape) {
+// retire forgets a shape if it has no pilots and none could be started.
+func (s *Grid) retire(sh *Shape) {
 	s.Version++
 	if sh.Pilots+sh.Potential > 0 {
 		return
@@ -175,7 +143,7 @@ func (s *Grid) Retire(sh *Shape) {
 func (s *Grid) refit(c *Class) {
 	if len(c.Shapes) <= 1 {
 		for _, f := range c.feeds {
-			s.Requeue(f)
+			s.requeue(f)
 		}
 	}
 }
@@ -210,18 +178,18 @@ func (s *Grid) Life(sh *Shape) float32 {
 type reach struct {
 	version int
 	cores   float64
-	most    []limits // by region, over the shapes that it fits; zero if there are none
+	shapes  [][]*Shape // that it fits, by region
 }
 
 // reach returns c's, which is worked out again when the shapes have changed.
 func (s *Grid) reach(c *Class) *reach {
-	if c.reach.version != s.Version || len(c.reach.most) != len(s.Regions) {
-		c.reach = reach{version: s.Version, most: c.reach.most[:0]}
-		for range s.Regions {
-			c.reach.most = append(c.reach.most, limits{})
+	if c.reach.version != s.Version || len(c.reach.shapes) != len(s.Regions) {
+		c.reach = reach{version: s.Version, shapes: slices.Grow(c.reach.shapes[:0], len(s.Regions))[:len(s.Regions)]}
+		for i, old := range c.reach.shapes {
+			c.reach.shapes[i] = old[:0]
 		}
 		for _, sh := range c.Shapes {
-			c.reach.most[sh.Region.Index].Widen(sh.limits)
+			c.reach.shapes[sh.Region.Index] = append(c.reach.shapes[sh.Region.Index], sh)
 			c.reach.cores += float64(sh.Slot.Cores) * (float64(sh.Pilots) + float64(sh.Potential)/2)
 		}
 	}
@@ -235,7 +203,9 @@ func (s *Grid) Fits(j *Job, r *Region) bool {
 
 // HasPilotFor is Fits, whatever r's way out.
 func (s *Grid) HasPilotFor(j *Job, r *Region) bool {
-	return s.Feedable(j, r) && s.reach(j.Class).fits(j, r, s.Now) && (!j.Confined() || s.FitsSteady(j, r))
+	return s.Feedable(j, r) && !j.Spots[r.Index].Avoided &&
+		slices.ContainsFunc(s.reach(j.Class).shapes[r.Index], func(sh *Shape) bool { return s.Could(sh, j) }) &&
+		(!j.Confined() || s.FitsSteady(j, r))
 }
 
 // Feedable reports whether j's inputs could reach a pilot of r, as far as the planner is concerned. They all pass through a cache.
@@ -268,24 +238,14 @@ func AwaitsSteady(s *Grid, j *Job) bool {
 func fitsSteady(s *Grid, j *Job, r *Region, patience float64) bool {
 	return j.Class.AnyShape(r, func(sh *Shape) bool {
 		switch {
-		case sh.Site != nil, !sh.HasRoom(j), !sh.HasTime(j, s.Now), !s.Feedable(j, sh.Region):
+		case sh.Site != nil, !s.Could(sh, j), !s.Feedable(j, sh.Region):
 			return false
 		case (sh.Pilots == 0 || !j.Saves) && s.Now-max(j.Entered, sh.emptied) >= patience:
 		case sh.Potential > 0 && s.Now-j.Entered < max(float64(j.Length), supplyLeases*s.Config.Lease):
 			return true
 		}
-		for _, p := range sh.members {
-			if j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) {
-				return true
-			}
-		}
-		return false
+		return slices.ContainsFunc(sh.members, func(p *Pilot) bool { return s.Suits(p, j) })
 	})
-}
-
-func (c *reach) fits(j *Job, r *Region, now float64) bool {
-	most := &c.most[r.Index]
-	return !j.Spots[r.Index].Avoided && most.HasRoom(j) && most.HasTime(j, now)
 }
 
 // free counts so many more of the shape's cores as running nothing.

@@ -29,6 +29,7 @@ type User struct {
 	LinkBytes   float64 // staged because jobs were due; they decay like used
 	userTurns
 	priorities priorities
+	window     part
 	feeds      map[feedKey]*feed
 	seats      []*Seat // by board index; nil where it never had a job
 	seated     []*Seat // the same, without the gaps
@@ -45,7 +46,7 @@ func (s *Grid) User(name, group string) *User {
 		s.Serial++
 		u = &User{
 			Name: name, serial: s.Serial, priority: rand.NewPCG(s.Serial, 0).Uint64(),
-			Weight: 1, settled: s.Now, feeds: map[feedKey]*feed{},
+			Weight: 1, settled: s.Now, feeds: map[feedKey]*feed{}, window: s.newPart(&s.whole),
 		}
 		u.Capped = s.MostRunning(u) == 0
 		s.Users[name] = u
@@ -56,10 +57,11 @@ func (s *Grid) User(name, group string) *User {
 }
 
 // Serve has p take only u's jobs from now on. The grid keeps u until p has gone.
-func (p *Pilot) Serve(u *User) {
-	p.Only = u
+func (s *Grid) Serve(p *Pilot, u *User) {
+	p.Only, p.Machine.User = u, u.Name
 	if !p.Gone {
 		u.Pilots++
+		s.Redescribe(p)
 	}
 }
 

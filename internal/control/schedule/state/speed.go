@@ -171,7 +171,7 @@ func (s *Grid) HasBetter(j *Job, than *Pilot) bool {
 	least := max(s.Speed(than)/Alike, (s.Speed(than)+s.Fast(j, than))/2)
 	return j.Class.AnyShape(than.Shape.Region, func(sh *Shape) bool {
 		return s.Life(sh) >= j.Need.Life && slices.ContainsFunc(sh.members, func(p *Pilot) bool {
-			return (j.Image == "" || j.Image == p.Machine.Class) && s.Speed(p) > least && j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) && j.novelty(p.Machine.Place) == otherHost
+			return (j.Image == "" || j.Image == p.Machine.Class) && s.Speed(p) > least && s.Suits(p, j) && j.novelty(p.Machine.Place) == otherHost
 		})
 	})
 }
