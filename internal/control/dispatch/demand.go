@@ -22,8 +22,9 @@ import (
 const offerCycles = 3
 
 // Once a factory's newest pilot is like another of its last recentPilots, the next is expected to be like one of those.
-// That lapses hostCycles after the newest came, since the site may have other hosts.
-const recentPilots, hostCycles = 8, 32
+// That lapses hostCycles after the newest came, since the site may have other hosts. While all those are drained, looking for others costs
+// pilots that do nothing, so it lapses only after drainedCycles.
+const recentPilots, hostCycles, drainedCycles = 8, 32, 256
 
 // A berth is where a pilot started, and the one user whom it serves there, if it names one.
 type berth struct{ host, user string }
@@ -93,9 +94,9 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		f.supply = int(req.GetLendable())
 		r.sites.sched.SetSupply(key, m, f.supply)
 		m.Place = retry.Place(at.name, "", "")
-		if !r.health.Stores.Full && !at.draining {
+		if !r.health.Stores.Full && !at.draining && !f.landsOnDrained(at) {
 			life := min(cmp.Or(req.GetTimeS(), unknown), cmp.Or(at.deadline("", 0), unknown)-r.now)
-			resp.Wanted = uint32(r.sites.sched.Wanted(key, m, life, f.likely(at.name, m)...))
+			resp.Wanted = uint32(r.sites.sched.Wanted(key, m, life, f.likely(at, m)...))
 			if !req.GetDryRun() {
 				r.repack(site.GetRegion())
 			}
@@ -147,16 +148,25 @@ func (f *factory) noteHosts(s *site, name string) {
 	}
 }
 
-// likely returns what the factory's next pilot may be like, if that is known. m is what it offers.
-func (f *factory) likely(site string, m schedule.Machine) (machines []schedule.Machine) {
+// settled reports whether the factory's pilots have begun to start where others did, the last within so many cycles.
+func (f *factory) settled(cycles int) bool {
 	n := len(f.recent) - 1
-	if n < 1 || !slices.Contains(f.recent[:n], f.recent[n]) || f.quiet >= hostCycles {
+	return n >= 1 && slices.Contains(f.recent[:n], f.recent[n]) && f.quiet < cycles
+}
+
+func (f *factory) landsOnDrained(s *site) bool {
+	return f.settled(drainedCycles) && !slices.ContainsFunc(f.recent, func(b berth) bool { return s.stateOf(b.host) < finishing })
+}
+
+// likely returns what the factory's next pilot may be like if it takes work, if that is known. m is what it offers.
+func (f *factory) likely(s *site, m schedule.Machine) (machines []schedule.Machine) {
+	if !f.settled(hostCycles) {
 		return nil
 	}
 	for i, b := range f.recent {
-		if !slices.Contains(f.recent[:i], b) {
+		if !slices.Contains(f.recent[:i], b) && s.stateOf(b.host) < finishing {
 			next := m
-			next.Place, next.User = retry.Place(site, b.host, ""), cmp.Or(m.User, b.user)
+			next.Place, next.User = retry.Place(s.name, b.host, ""), cmp.Or(m.User, b.user)
 			next.OneUser = next.User != ""
 			machines = append(machines, next)
 		}

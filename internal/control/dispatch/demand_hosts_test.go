@@ -10,7 +10,7 @@ import (
 )
 
 func TestAFactorysNextPilotIsExpectedOnTheSameHostOnlyForAWhile(t *testing.T) {
-	s := &site{pilots: map[string]*pilot{}, factories: map[string]*factory{}}
+	s := &site{name: "s", pilots: map[string]*pilot{}, factories: map[string]*factory{}}
 	join := func(name, at string) {
 		host, user, _ := strings.Cut(at, ":")
 		s.pilots[name] = &pilot{name: name, request: &api.SyncRequest{Machine: &api.Machine{Host: host}, User: user}}
@@ -22,7 +22,7 @@ func TestAFactorysNextPilotIsExpectedOnTheSameHostOnlyForAWhile(t *testing.T) {
 			f.noteHosts(s, "f")
 			s.factories["f"] = f
 			var likely []string
-			for _, m := range f.likely("s", schedule.Machine{}) {
+			for _, m := range f.likely(s, schedule.Machine{}) {
 				at := strings.TrimPrefix(m.Host, "s/")
 				if m.OneUser {
 					at += ":" + m.User
@@ -58,5 +58,29 @@ func TestAFactoryIsToldTheTimeThatItsPilotsJoinedWith(t *testing.T) {
 	s := &site{pilots: map[string]*pilot{"f-a": {name: "f-a", firstLeft: 600, request: &api.SyncRequest{TimeLeftS: new(570.0)}}}}
 	if got := r.pilotStates(s, "f").GetLongestS(); got != 600 {
 		t.Errorf("it is told %g s", got)
+	}
+}
+
+// Bug 7206.
+func TestAFactoryPausesOnlyWhileAllItsPilotsLandOnDrainedHosts(t *testing.T) {
+	drained := &site{name: "s", downtimes: []downtime{{Downtime: &api.Downtime{Site: "s", Host: "a"}, stage: finishing}}}
+	only, mixed := []berth{{host: "a"}, {host: "a"}}, []berth{{host: "a"}, {host: "b"}, {host: "a"}}
+	for name, c := range map[string]struct {
+		factory factory
+		at      *site
+		pauses  bool
+	}{
+		"its only host":    {factory{recent: only, quiet: 2 * hostCycles}, drained, true},
+		"after the drain":  {factory{recent: only}, &site{}, false},
+		"one of its hosts": {factory{recent: mixed}, drained, false},
+		"one pilot so far": {factory{recent: only[:1]}, drained, false},
+		"long ago":         {factory{recent: only, quiet: drainedCycles}, drained, false},
+	} {
+		if got := c.factory.landsOnDrained(c.at); got != c.pauses {
+			t.Errorf("%s: it pauses: %v", name, got)
+		}
+	}
+	if likely := (&factory{recent: mixed}).likely(drained, schedule.Machine{}); len(likely) != 1 || likely[0].Host != "s/b" {
+		t.Errorf("work is expected for %v", likely)
 	}
 }

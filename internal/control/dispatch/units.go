@@ -50,6 +50,8 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	u.Needs.Disk += p.Room
 	if j.Saves {
 		u.Needs.Time = timeToSave(p) // it can carry on elsewhere
+	} else if j.Task.Info.GetSpec().GetProgram().GetAutoSave() {
+		u.Needs.Time = 0
 	}
 	for i := range u.Inputs {
 		first, end := j.Steps.Reading(p.From + i)
@@ -65,6 +67,9 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	for _, run := range p.Earlier {
 		if a := run.GetAttempt(); j.Saves && run.Live() && !run.Racer() || (j.Saves || a.GetUsage().GetSaveNeeds() != "") && a.GetUsage().GetSaves() > 0 {
 			u.Resume = a.GetRegion()
+		}
+		if used := run.GetAttempt().GetUsage(); j.Saves && used.GetSaves() == 0 && !run.Live() {
+			u.Barren = max(u.Barren, used.GetWallS()-used.GetStalledS())
 		}
 	}
 	if len(j.Earlier) > 0 {

@@ -181,23 +181,44 @@ func (ss *Stocks) leads(st *stock, a *asideJob) bool {
 	return a.unit != nil && !a.Divisible() && g.Now-st.since < min(a.Done+float64(a.Feared), 2*g.Remaining())
 }
 
-// releaseForIdle releases as many as there are cores with nothing to do. It begins with tasks' first jobs, since relays begin
+// releaseForIdle releases as many as there are idle cores, of those that fit one. It begins with tasks' first jobs, since relays begin
 // with their last, and ends with those that were already running, the longest last.
 func (ss *Stocks) releaseForIdle(st *stock) {
-	idle := 0
-	for _, r := range ss.s.state.Regions {
-		idle += max(r.Idle(), 0)
+	g, idle := ss.s.state, 0
+	for _, r := range g.Regions {
+		idle += r.Cores - r.Busy
 	}
-	if len(ss.s.state.Window) == 0 { // so that factories see some demand
-		idle = max(idle, int(ss.s.state.Capacity)-ss.s.state.Cores)
+	dry := len(g.Window) == 0
+	if dry { // so that factories see some demand
+		idle = max(idle, int(g.Capacity)-g.Cores)
 	}
-	if idle > ss.released && st.sorted < len(st.aside) {
+	if idle <= ss.released {
+		return
+	} else if st.sorted < len(st.aside) {
 		slices.SortStableFunc(st.aside, func(a, b *asideJob) int { return cmp.Compare(b.place(), a.place()) })
-		st.sorted = len(st.aside)
 	}
-	for n := len(st.aside); n > 0 && idle > ss.released && !ss.leads(st, st.aside[n-1]); n-- {
-		ss.release(st.aside[n-1])
-		st.aside, st.sorted = slices.Delete(st.aside, n-1, n), n-1
+	misfits := map[*state.Task]int{}
+	for n := len(st.aside) - 1; n >= 0 && idle > ss.released; n-- {
+		switch a := st.aside[n]; {
+		case !ss.holds(a) || misfits[a.Task] == chunk || ss.leads(st, a):
+		case ss.fitsIdle(a.Job) || dry && g.Supplied(a.Job):
+			ss.release(a)
+		default:
+			misfits[a.Task]++
+		}
+	}
+	st.aside = slices.DeleteFunc(st.aside, func(a *asideJob) bool { return ss.aside[a.ID.JobID] != a })
+	st.sorted = len(st.aside)
+}
+
+func (ss *Stocks) fitsIdle(j *state.Job) bool {
+	return slices.ContainsFunc(ss.s.state.Regions, func(r *state.Region) bool { return ss.s.state.FitsIdle(j, r) })
+}
+
+// reviewReleased stops counting on j to fill an idle slot, once it has long failed to.
+func (ss *Stocks) reviewReleased(j *state.Job) {
+	if g := ss.s.state; j.WasAside && g.Now-j.Entered > graceLeases*g.Config.Lease {
+		j.WasAside, ss.released = false, ss.released-j.Need.Cores
 	}
 }
 

@@ -42,7 +42,7 @@ func (s *Scheduler) split(j *state.Job, first, end uint32, r *state.Region) (mid
 		}
 		s.admit(piece)
 		if from == first {
-			middle = piece
+			middle, piece.Jumped = piece, j.Jumped
 			s.stager.StreamLike(piece, j)
 		} else {
 			s.matcher.Place(piece)

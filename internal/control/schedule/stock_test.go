@@ -162,3 +162,32 @@ func TestASmallTaskDoesNotWaitForTheRegionThatHasItInStock(t *testing.T) {
 		}
 	}
 }
+
+// Bug 6402.
+func TestJobsThatFitOnlyALostRegionKeepNoOthersAside(t *testing.T) {
+	g, a, _ := stockedRig(t)
+	there := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Tags: []string{"there"}})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
+	g.submit(Task{User: "cy"}, many(4, Job{Estimate: 1e6, Saves: true})...)
+	g.match()
+	stuck := untried(22, 1)
+	for i := range stuck {
+		stuck[i].Needs.Tags = []string{"there"}
+	}
+	g.submit(Task{User: "ann"}, stuck[:4]...)
+	g.submit(Task{User: "ann"}, stuck...)
+	bobs := g.submit(Task{User: "bob"}, untried(40, 1)...)
+	g.letPass(2)
+	g.RemovePilot(a)
+	g.RemovePilot(there)
+	g.Stocks().SetAway("a", true)
+	g.letPass(6)
+	g.running = nil // those go on, so the night does not end
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
+	for g.letPass(2); len(g.running) > 0; g.letPass(2) {
+		g.finish(1000)
+	}
+	if g.HasWaiting(bobs) {
+		t.Errorf("%d of bob's jobs wait beside an idle slot", g.Queued(bobs))
+	}
+}

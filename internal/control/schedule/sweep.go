@@ -126,8 +126,8 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 	if j.InTask == 0 {
 		s.state.Rewindow(j.Task)
 	}
-	if p := j.Reserved; p != nil && !s.state.MakesRoom(p, j) { // its jobs have proved longer
-		s.state.Unreserve(j)
+	if j.Reserved != nil {
+		s.matcher.ReviewReservation(j)
 	}
 	s.state.TakeTurn(j)
 	s.state.Refeed(j)
@@ -135,6 +135,7 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 	s.stager.ReviewJob(j)
 	s.place(j)
 	s.stocks.consider(j)
+	s.stocks.reviewReleased(j)
 }
 
 // place brings what j needs up to date, and posts it.

@@ -188,7 +188,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		Need:  state.Size{Resources: spec.Needs.Max(f.Class.Slot), MachineDisk: t.MachineDisk(spec.Needs.Disk), Time: spec.Needs.Time},
 		Steps: state.Steps{Next: spec.ID.Piece, End: spec.End, All: spec.Steps, CutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), Share: 1, Room: spec.Room, Sparse: spec.Sparse},
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
-		Untried: spec.Untried, Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases, Fork: float32(spec.Fork), ForkStep: spec.ForkStep, LeastDisk: spec.LeastDisk,
+		Barren: float32(spec.Barren), Untried: spec.Untried, Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases, Fork: float32(spec.Fork), ForkStep: spec.ForkStep, LeastDisk: spec.LeastDisk,
 	}
 	j.Columns = g.Selection(j)
 	if !g.Planned() || j.Copies() {

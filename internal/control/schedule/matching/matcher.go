@@ -112,7 +112,10 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 			reposts[j]++
 			continue
 		}
-		bind(m.spread(p, t, m.reread(p, t, j)), p)
+		jumps := m.Jumps(j, p.Shape.Region)
+		j = m.highest(p, m.spread(p, t, m.reread(p, t, j)))
+		j.Jumped = jumps
+		bind(j, p)
 	}
 }
 
@@ -124,8 +127,10 @@ const mostReposts = 8
 func (m *Matcher) repost(j *state.Job, p *state.Pilot) bool {
 	r := p.Shape.Region
 	switch {
-	case m.Planned() && p.Reserved != j && j.Outranked() && j.Spots[r.Index].Lane.Seat.Board.Tier() < state.MobileTier:
+	case m.Planned() && p.Reserved != j && j.Outranked() && j.Spots[r.Index].Lane.Seat.Board.Tier() == state.UrgentTier:
 		m.PlaceIn(j, r) // it was posted before the job that outranks it came
+	case p.Reserved != j && m.Jumps(j, r) && !m.MayJump(j):
+		m.PlaceIn(j, r) // or before its user's lead was spent
 	case m.outgrown(j, p) || m.JudgeWaysOut(j): // or outputs have piled up or drained since it was posted
 		m.stager.ReviewJob(j)
 		m.Place(j)
@@ -155,19 +160,12 @@ func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
 //
 // Narrow jobs would fill every gap and keep a wide one waiting for ever. So when the job that is first
 // in line for the whole machine does not fit its free part, and its lane has been overtaken like that
-// for a while, the pilot is reserved for it and takes nothing else. Any other pilot may still take the job.
+// for a while, the pilot is reserved for it (reserve.go). Any other pilot may still take the job.
 func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	r := p.Shape.Region
-	p.Free.Time, p.Free.Life = m.TimeLeft(p), m.Life(p.Shape)
-	if j := p.Reserved; j != nil {
-		if j.Need.Time > p.Free.Time || j.Need.Life > p.Free.Life {
-			m.Unreserve(j)
-		} else if j.Need.Fits(p.Free) && m.Takes(p, j) {
-			return j
-		} else if j.Need.Fits(p.Free) { // the room is made, and nothing would bring p back when the rest passes
-			m.Unreserve(j)
-		}
-		return nil
+	p.Free = m.Room(p)
+	if p.Reserved != nil {
+		return m.chooseReserved(p, t)
 	}
 	b := &r.Boards[t]
 	if b.Root == nil {
@@ -202,22 +200,6 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	}
 	m.Reserve(p, first)
 	return nil
-}
-
-// reserves reports whether a pilot should make room for j, which is first in line on a board. Its lane has been overtaken for so long.
-func (m *Matcher) reserves(j *state.Job, t state.Tier, starved float64) bool {
-	if m.Planned() && t >= state.SurplusTier {
-		return false
-	}
-	return starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge() || m.InPeril(j))
-}
-
-// followsItsLike reports whether p runs only jobs of j's task, of which any would leave room for j. Then j gains nothing if the rest of p stands idle.
-func followsItsLike(j *state.Job, p *state.Pilot) bool {
-	return len(p.Runs) > 0 && !j.Merge() && !slices.ContainsFunc(p.Runs, func(v *state.Run) bool {
-		return v.Job.Task != j.Task || j.Need.Cores > v.Job.Need.Cores || j.Need.Memory > v.Job.Need.Memory || j.Need.GPUs > v.Job.Need.GPUs ||
-			j.Need.Disk > v.Job.Need.Disk+p.Free.Disk
-	})
 }
 
 // wider returns a job that few slots fit in place of first, if there is room for one whose turn has about come.

@@ -70,34 +70,40 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	if m.stopgap(j) {
 		return state.SurplusTier, state.Never
 	}
-	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
-	// No job that is outranked is posted before MobileTier. The matcher sends such a job back here, and relies on that to get on.
+	regret := m.Plan.Regret(j.Group, r.Index)
+	// No job that is outranked is posted as urgent. The matcher sends such a job back here, and relies on that to get on.
 	if !j.Outranked() && (j.Express || j.Interrupted() && !m.readySooner(j, r, regret) || j.Merge() || j.Preempted > 0 && m.InPeril(j)) {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}
-	switch firmness, off := m.putsOff(j, r, regret); {
-	case j.Outranked():
-		return state.MobileTier, rankAmongOwn(j, regret)
+	firmness, off := m.putsOff(j, r, regret)
+	turn, favoured := m.favour(j, r, regret)
+	switch ordered := j.Task.Owner.HasPriorities(); {
 	case off:
 		return state.SurplusTier, coarse(-firmness)
-	case j.Streamed == r:
-		return state.TurnTier, 0
-	case pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
-		return state.TurnTier, coarse(m.early(j, pressure))
-	case j.Scout():
-		return state.TurnTier, coarse(min(j.Task.Turn, m.Weights.Ending))
+	case favoured && m.MayJump(j):
+		return state.TurnTier, coarse(turn)
 	case j.Task.Soon(), m.InTurn(j.Task) && regret > -m.Weights.Yield:
 		return state.TurnTier, coarse(j.Task.Turn)
-	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
+	case favoured, j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
 		return state.AnchoredTier, -state.Never
-	case regret < -m.Weights.Yield && !u.HasPriorities():
+	case regret < -m.Weights.Yield && !ordered:
 		return state.SurplusTier, coarse(-firmness)
+	case regret >= m.Weights.Anchored || ordered && !j.Outranked():
+		return state.AnchoredTier, rankAmongOwn(j, regret)
 	}
-	t := state.AnchoredTier
-	if regret < m.Weights.Anchored {
-		t = state.MobileTier
+	return state.MobileTier, rankAmongOwn(j, regret)
+}
+
+// favour returns the turn of a job that should go before its task's: one that has booked a part of r's link, could end the night, or is a scout.
+// It has that turn only if its user may pay for it, and otherwise is first among their own.
+func (m *Matcher) favour(j *state.Job, r *state.Region, regret float64) (turn float64, ok bool) {
+	switch pressure := m.Pressure(j); {
+	case j.Outranked():
+		return 0, false
+	case pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1 || j.Streamed == r):
+		return m.early(j, pressure), true
 	}
-	return t, rankAmongOwn(j, regret)
+	return min(j.Task.Turn, m.Weights.Ending), j.Streamed == r || j.Scout()
 }
 
 // early is the turn of a job that could end the night. It is the sooner the less time the job can spare, and the greater its peril.
@@ -147,9 +153,7 @@ func (m *Matcher) postPlainly(j *state.Job, r *state.Region) (state.Tier, float6
 func (m *Matcher) Review(j *state.Job) {
 	before := j.Need
 	state.ShrinkDisk(m.Grid, j)
-	if !j.Saves {
-		m.guessTime(j)
-	}
+	m.guessTime(j)
 	if !j.Saves || j.Task.Saving != (spec.Saving{}) {
 		j.Need.Life = m.lifeNeeded(j)
 		m.Label(j)

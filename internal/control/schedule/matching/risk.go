@@ -180,17 +180,31 @@ func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
 // rounded returns the nearest power of four, so that few lanes are needed and they seldom change.
 func rounded(life float64) float32 { return float32(math.Exp2(2 * math.Round(math.Log2(life)/2))) }
 
-// guessTime sets the time that j needs, unless its user has. It would be lost on a pilot that is about to end, so it needs the
-// time that it is expected to take. That is a guess and must not strand it: the pilots with most time left always fit.
+// guessTime sets the time that j needs, unless its user has. Its work would be lost on a pilot that is about to end, so it needs the time that
+// it is expected to take, or its longest step if only steps save it. That is a guess and must not strand it: the pilots with most time left always fit.
 func (m *Matcher) guessTime(j *state.Job) {
-	if j.Need.Time > 0 && !j.Guessed || j.Reserved != nil || unknownLength(j) && j.AtLeast < j.Whole {
+	var need float64
+	switch {
+	case j.Need.Time > 0 && !j.Guessed, j.Reserved != nil:
+		return
+	case !j.Saves && unknownLength(j) && j.AtLeast < j.Whole:
+		return
+	case !j.Saves:
+		need = float64(j.Length)
+	case !j.Task.Saving.ByStep || j.Merge():
+	case unknownLength(j):
+		need = 2 * float64(j.Barren)
+	default:
+		need = max(float64(j.Length)*j.LongestStep(), 2*float64(j.Barren))
+	}
+	if need == 0 && !j.Guessed {
 		return
 	}
 	var longest float64
 	for _, sh := range j.Class.Shapes {
 		longest = max(longest, m.TimeFor(sh, j))
 	}
-	if guess := min(float64(j.Length), longest/2); guess < j.Need.Time*0.75 || guess > j.Need.Time*1.25 {
+	if guess := min(need, longest/2); guess < j.Need.Time*0.75 || guess > j.Need.Time*1.25 {
 		j.Need.Time, j.Guessed = guess, true
 	}
 }

@@ -184,7 +184,7 @@ func lacking(j *state.Job, r *state.Region, step uint32) (bytes float64) {
 
 // mayFetch reports whether a racer may fetch so many bytes into r as it runs. Nothing else must want the link.
 func (s *Steward) mayFetch(r *state.Region, bytes float64) bool {
-	return r.Ordered == 0 && r.Marginal == 0 && r.MissLoad < 1 && r.Backlog() == 0 && s.Now >= s.fetching[r] && bytes < float64(r.Space)/8
+	return r.Ordered == 0 && r.Marginal == 0 && r.Misses.Before(state.Distant) < 1 && r.Backlog() == 0 && s.Now >= s.fetching[r] && bytes < float64(r.Space)/8
 }
 
 // Started takes word that j races v on p.

@@ -71,6 +71,8 @@ type Job struct {
 	ReturnLeases float32
 	// Lost is how long each of its interrupted attempts computed, if it cannot save.
 	Lost []float64
+	// Barren is the longest that one of them computed without saving, if it can save.
+	Barren float64
 	// Starved says that an earlier attempt gave up waiting for an input, so the job waits until all are there.
 	Starved bool
 	// Preempted counts the earlier attempts that were stopped on purpose.

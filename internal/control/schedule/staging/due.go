@@ -23,7 +23,7 @@ const (
 func (p *Stager) considerDue(j *state.Job) {
 	u := j.Task.Owner
 	hurried := j.Hurried() && p.Ratio(j) == 1 // one that reads little of its files will stream
-	if j.Home != nil || j.Nearest == nil || j.Due == nil && !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
+	if j.Home != nil || j.Nearest == nil || j.Due == nil && !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.patience(j)) {
 		return
 	}
 	var best *state.Region
@@ -51,6 +51,16 @@ func (p *Stager) considerDue(j *state.Job) {
 		u.Due++
 		best.Due = append(best.Due, j)
 	}
+}
+
+// patience is how long j waits for its inputs to be worth their place on a link. In a task that is in turn, and whose inputs are
+// little for the link, that is about as long as they all take. It grows with the square of that, so larger tasks soon gain nothing.
+func (p *Stager) patience(j *state.Job) float64 {
+	if !p.InTurn(j.Task) || p.Ratio(j) < 1 {
+		return p.Overdue()
+	}
+	takes := float64(j.Task.Jobs) * float64(j.Spots[j.Nearest.Index].Lack) / j.Nearest.Rate()
+	return min(p.Overdue(), takes*(1+takes/p.Length))
 }
 
 // dueCost is the time by which regions are compared. Among those that could have j about as soon, the one whose link has least else to do takes it.

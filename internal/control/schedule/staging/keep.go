@@ -23,6 +23,8 @@ func (p *Stager) keep(f *state.File, standsFor int) {
 		}
 		for i := 0; i < len(f.Readers) && rank < spec.NeededSoon; i += f.Sample() {
 			switch j := f.Readers[i].Job; {
+			case j.Spots[r.Index].Yields:
+				rank = max(rank, spec.Ordinary)
 			case j.Home == r && !j.Spots[r.Index].Overflows, j.Due == r && j == r.Completing, j.Scattered && r == holder(f, j):
 				rank = spec.NeededSoon
 			case j.Spots[r.Index].Overflows && f.Size > r.Space/int64(2*len(r.Caches)):

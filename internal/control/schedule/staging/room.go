@@ -104,10 +104,14 @@ func (p *Stager) within(r *state.Region, l load, keep spec.Rank, room roomOf) bo
 	return !slices.ContainsFunc(r.Caches, func(c *state.Cache) bool { return room(c, 0) < bytes }) || p.holds(r, l.inputs, uncounted, room)
 }
 
-// Admits holds j back while pinning its inputs would overbook a cache, and a running job will free some of it.
+// Admits holds j back while pinning its inputs would overbook a cache, and a running job will free some of it, or would keep a larger job waiting.
 func (p *Stager) Admits(j *state.Job, r *state.Region) bool {
 	fits := !p.Planned() || r.Busy == 0 || j.Spots[r.Index].Overflows && r.HasRoom(0, spec.Pinned) ||
 		!j.Spots[r.Index].Overflows && p.within(r, loadOf(j, p.appetite(j)), spec.Pinned, (*state.Cache).Unpinned)
+	if !fits {
+		p.beginPinning(j, r)
+	}
+	fits = fits && !p.delaysPinning(j, r)
 	r.Refused = r.Refused || !fits
 	return fits
 }

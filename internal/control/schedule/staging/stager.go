@@ -48,6 +48,7 @@ func (p *Stager) Dropped(j *state.Job) {
 	p.Plan.Leave(j.Group, j.Work())
 	j.Group = nil
 	p.undue(j)
+	p.endPinning(j)
 	if j.RanIn == nil {
 		p.unstream(j)
 	}
@@ -57,6 +58,10 @@ func (p *Stager) Dropped(j *state.Job) {
 func (p *Stager) Started(j *state.Job, r *state.Region) {
 	if j.Streamed != r {
 		p.unstream(j)
+	} else {
+		book(j, -1)
+		j.Booked = state.Starting
+		book(j, 1)
 	}
 	for _, in := range j.Inputs {
 		in.File.Reads = min(in.File.Reads+1, 2)
@@ -151,9 +156,14 @@ func (p *Stager) Greeting() bool { return len(p.arrivals) > 0 }
 // ReviewJob brings the plan for a waiting job up to date.
 func (p *Stager) ReviewJob(j *state.Job) {
 	p.unstream(j)
+	yielded := p.yield(j)
 	p.locate(j)
 	p.considerStreaming(j)
 	p.considerDue(j)
+	p.claimRoom(j)
+	for i := 0; yielded && i < len(j.Inputs); i++ {
+		p.keep(j.Inputs[i].File, 0)
+	}
 }
 
 // ActiveFiles is how many files a round of the sweep must visit.

@@ -58,16 +58,21 @@ func (p *Stager) considerStreaming(j *state.Job) {
 	staged := ratio < 1 && p.stagedAnyway(j)
 	pressed := j.Home == nil && (j.Express || p.Pressure(j) > 1 || p.Now-j.Entered > p.Overdue())
 	origin := p.originOf(j.Inputs[0].File)
-	if limit := p.egress(origin); limit > 0 && origin.MissLoad > limit/2 && !j.Express { // misses go before all staging, on every link
-		return
-	}
 	var best *state.Region
 	var most, load float64
+	var booked state.Standing
 	for i, r := range p.Regions {
 		lack := ratio * own * float64(j.Spots[i].Lack)
 		rate := lack / float64(j.Length)
-		switch overflows := j.Spots[i].Overflows; {
-		case !p.mayFetch(j, r), ratio == 1 && !overflows, r.MissLoad > 1 && (!j.Express || overflows) && r.MissLoad+rate > p.missBudget(r):
+		overflows := j.Spots[i].Overflows
+		if !p.mayFetch(j, r) || ratio == 1 && !overflows {
+			continue
+		}
+		standing := p.Standing(j, r)
+		switch taken, egress := r.Misses.Before(standing), p.egress(origin); {
+		case taken > 1 && (!j.Express || overflows) && taken+rate > p.missBudget(r):
+			continue
+		case egress > 0 && origin.Misses.Before(standing) > egress/2 && !j.Express: // misses go before all staging, on every link
 			continue
 		case r.Rounds < 2 && ratio < 1 && !j.Express: // what else its link could carry is not known yet
 			continue
@@ -79,7 +84,7 @@ func (p *Stager) considerStreaming(j *state.Job) {
 			continue
 		}
 		// The plan's gain is highest where slots lack work, so by itself it would pile jobs up behind the slowest link.
-		value := r.Rate() / (max(r.MissLoad, 0) + rate)
+		value := r.Rate() / (r.Misses.Before(standing) + rate)
 		if !pressed {
 			value = min(value, 1) * (float64(p.Plan.Gains(j.Group)[i]) + 1e-9) * p.worth(j) / lack
 		}
@@ -90,16 +95,15 @@ func (p *Stager) considerStreaming(j *state.Job) {
 			value = value*p.thrift(j, r) - r.Marginal
 		}
 		if value > most {
-			best, most, load = r, value, rate
+			best, most, load, booked = r, value, rate, standing
 		}
 	}
 	if best != nil {
-		j.Streamed, j.Origin, j.Load = best, origin, float32(load)
-		origin.MissLoad += float64(j.Load)
+		j.Streamed, j.Origin, j.Load, j.Booked = best, origin, float32(load), booked
 		if j.Spots[best.Index].Overflows {
 			j.Through = best.Space / passingShare
 		}
-		best.MissLoad, best.Through = best.MissLoad+float64(j.Load), best.Through+j.Through
+		book(j, 1)
 		p.rehome(j)
 	}
 }
@@ -118,8 +122,7 @@ func mayPassAnother(r *state.Region) bool {
 func (p *Stager) StreamLike(piece, j *state.Job) {
 	if j.Streamed != nil {
 		piece.Streamed, piece.Origin, piece.Load = j.Streamed, j.Origin, j.Load
-		piece.Origin.MissLoad += float64(piece.Load)
-		piece.Streamed.MissLoad += float64(piece.Load)
+		book(piece, 1)
 	}
 }
 
@@ -150,9 +153,14 @@ func (p *Stager) stagedAnyway(j *state.Job) bool {
 
 func (p *Stager) unstream(j *state.Job) {
 	if j.Streamed != nil {
-		j.Streamed.MissLoad -= float64(j.Load)
-		j.Origin.MissLoad -= float64(j.Load)
-		j.Streamed.Through -= j.Through
+		book(j, -1)
 		j.Streamed, j.Through = nil, 0
 	}
+}
+
+// book counts what j asks of the region that it streams in, or with a sign of -1 takes it off.
+func book(j *state.Job, sign int64) {
+	j.Streamed.Misses[j.Booked] += float64(sign) * float64(j.Load)
+	j.Origin.Misses[j.Booked] += float64(sign) * float64(j.Load)
+	j.Streamed.Through += sign * j.Through
 }

@@ -31,6 +31,7 @@ type Seat struct {
 type lane struct {
 	Seat     *Seat
 	class    *Class
+	priority int
 	life     float32 // that they need
 	band     Band
 	reserved bool
@@ -59,6 +60,7 @@ type Spot struct {
 	Overflows bool  // the region's caches cannot keep the job's inputs
 	Avoided   bool  // the job has failed on all its pilots, and there are others
 	Choked    bool  // its output would leave the region too late, and another sooner
+	Yields    bool  // it has left the room in the caches to jobs that can start sooner
 	Barred    bool  // the region cannot afford to fetch them again
 }
 
@@ -71,11 +73,11 @@ func (p post) Before(q post) bool {
 func (b *board) Add(j *Job, region int, rank float64) {
 	st, reserved := cmp.Or(b.anyone, j.Task.Owner).seat(b), j.Reserved != nil
 	at := slices.IndexFunc(st.Lanes, func(l *lane) bool {
-		return l.class == j.Class && l.life == j.Need.Life && l.reserved == reserved && l.band == j.Need.Band
+		return l.class == j.Class && l.priority == j.Task.Priority && l.life == j.Need.Life && l.reserved == reserved && l.band == j.Need.Band
 	})
 	if at < 0 {
 		at = len(st.Lanes)
-		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, band: j.Need.Band, reserved: reserved, region: region, at: at, least: nothing()})
+		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, priority: j.Task.Priority, life: j.Need.Life, band: j.Need.Band, reserved: reserved, region: region, at: at, least: nothing()})
 		if at == 0 {
 			st.Share, st.Own = st.User.Share, j.Need
 			b.Root = b.Root.insert(st)
@@ -168,7 +170,10 @@ type Query struct {
 	User  *User           // the only one that it serves, if set
 	Takes func(*Job) bool // a last check, which few jobs fail
 	// Choosy says that many may, as on a slow machine. A lane is then given up once its first few have.
-	Choosy bool
+	Choosy  bool
+	Most    int // if set, the search ends once about so many have
+	refused int
+	Above   *Task // if set, only jobs of a higher priority count
 }
 
 // First returns the best job that fits of the first user that has one.
@@ -190,7 +195,7 @@ func (b *board) First(q *Query) *Job {
 }
 
 func (st *Seat) first(q *Query) *Job {
-	for ; st != nil && st.Below.Fits(q.Free); st = st.Right {
+	for ; st != nil && st.Below.Fits(q.Free) && (q.Most == 0 || q.refused < q.Most); st = st.Right {
 		if j := st.Left.first(q); j != nil {
 			return j
 		}
@@ -210,7 +215,7 @@ func (st *Seat) best(q *Query) *Job {
 		if best.Job != nil && best.Before(l.head) {
 			break
 		}
-		if !l.fits(&l.least, q) || !l.class.TaggedBy(q.Shape) {
+		if q.Above != nil && l.priority <= q.Above.Priority || !l.fits(&l.least, q) || !l.class.TaggedBy(q.Shape) {
 			continue
 		}
 		if p := l.first(q); p.Job != nil && (best.Job == nil || p.Before(best)) {
@@ -238,6 +243,7 @@ func (l *lane) first(q *Query) post {
 			if q.Takes(p.Job) {
 				return p
 			}
+			q.refused++
 			if refused++; refused == few && q.Choosy {
 				return post{}
 			}

@@ -15,6 +15,8 @@ type feed struct {
 	runnable bool   // it is counted in Grid.runnable
 	windowed int    // all its jobs there, also those that its part leaves out
 	outside  int
+	placed   int // of those in the window, the ones that have a home
+	running  int
 }
 
 type feedKey struct {
@@ -71,6 +73,9 @@ func (s *Grid) Refeed(j *Job) {
 	if j.Need.Memory <= c.Slot.Memory || !c.AnyShape(nil, func(sh *Shape) bool { return sh.Slot.Memory < j.Need.Memory }) {
 		return
 	}
+	home := j.Home
+	j.SetHome(nil)
+	defer j.SetHome(home)
 	s.CountInFeed(j, -1)
 	j.Feed = s.Feed(j.Task, spec.Needs{Resources: j.Need.Resources, Tags: c.Tags})
 	s.CountInFeed(j, 1)

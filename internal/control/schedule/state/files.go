@@ -191,6 +191,9 @@ func (st *Stake) Count(j *Job, sign int32) {
 	}
 }
 
+// Pinned reports whether running jobs keep the file in the region.
+func (st *Stake) Pinned() bool { return st != nil && st.Pins > 0 }
+
 // Least is the lowest rank that the file may have in the region.
 func (st *Stake) Least() spec.Rank {
 	switch {

@@ -50,6 +50,13 @@ func (s *Grid) FitsIdle(j *Job, r *Region) bool {
 	return r.Busy < r.Cores && !j.Task.Owner.Capped && slices.ContainsFunc(r.Offers, func(o *offer) bool { return s.fillsOffer(j, o) })
 }
 
+// MayReserve reports whether a pilot of r that has idle cores could make room for j. Idle cores would not free a GPU.
+func (s *Grid) MayReserve(j *Job, r *Region) bool {
+	return !j.Task.Owner.Capped && slices.ContainsFunc(r.Offers, func(o *offer) bool {
+		return len(o.Pilots) > 0 && (j.Need.GPUs == 0 || o.slot.GPUs > 0) && j.Class.Fits(o.shape) && s.Suits(o.Pilots[0], j)
+	})
+}
+
 // A demand is what a job asks of a whole machine.
 type demand struct {
 	spec.Resources
@@ -160,6 +167,11 @@ func (s *Grid) Could(sh *Shape, j *Job) bool { return s.TimeFor(sh, j) >= j.Need
 
 func (s *Grid) meets(c *Class, d demand) bool {
 	return slices.ContainsFunc(c.Shapes, func(sh *Shape) bool { return sh.timeFor(d, s.Now) >= d.time })
+}
+
+// Supplied reports whether a factory could start a machine of a shape that suits j.
+func (s *Grid) Supplied(j *Job) bool {
+	return j.Class.AnyShape(nil, func(sh *Shape) bool { return sh.Potential > 0 && s.Could(sh, j) })
 }
 
 // Welcomes reports whether a machine of the shape that is large enough for j takes new work, or could be started.

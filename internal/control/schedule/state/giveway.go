@@ -1,5 +1,10 @@
 package state
 
+import (
+	"cmp"
+	"slices"
+)
+
 // MayLeave reports whether v could save and leave for little. One that streams would have to win its share of the link again,
 // and one that is raced would leave its job to a racer that may be behind.
 func (s *Grid) MayLeave(v *Run) bool {
@@ -14,15 +19,44 @@ func (s *Grid) MakesRoom(p *Pilot, j *Job) bool {
 	if !s.InPeril(j) || p.Shape.Region.Cores < many*p.Machine.Cores {
 		return true
 	}
-	free, patience := p.Free.Resources, max(s.Length/2, (s.Now-j.Overtaken)/4)
+	return s.RoomIn(p, j) <= max(s.Length/2, (s.Now-j.Overtaken)/4)
+}
+
+// RoomIn is how long p would need to make room for j. Jobs that it took while it did so count for nothing, so that they never let in more.
+func (s *Grid) RoomIn(p *Pilot, j *Job) float64 {
+	runs := make([]Ending, 0, 16)
 	for _, v := range p.Runs {
 		left := v.Left
-		if v.Job.Divisible() && !v.Job.Express { // it would be trimmed
+		if p.Reserved == j && p.backfills(v) || s.MayLeave(v) && s.Width(v.Job) < s.Width(j) {
+			left = 0
+		} else if v.Job.Divisible() && !v.Job.Express { // it would be trimmed
 			left /= float64(max(v.Job.End, v.Step+1) - v.Step)
 		}
-		if left <= patience || s.MayLeave(v) && s.Width(v.Job) < s.Width(j) {
-			free = free.Plus(1, v.Job.Need.Slot())
+		runs = append(runs, Ending{v.Job, left})
+	}
+	free := p.Free.Resources
+	if j.Need.Slot().Within(free.Slot()) {
+		return 0
+	}
+	return Until(runs, func(ended *Job) bool {
+		free = free.Plus(1, ended.Need.Slot())
+		return j.Need.Slot().Within(free.Slot())
+	})
+}
+
+// An Ending is a running job, and how long it has left.
+type Ending struct {
+	Job  *Job
+	Left float64
+}
+
+// Until goes through some in the order of their ends, and returns how long it is until that is enough, or all have ended.
+func Until(runs []Ending, enough func(ended *Job) bool) (wait float64) {
+	slices.SortStableFunc(runs, func(a, b Ending) int { return cmp.Compare(a.Left, b.Left) })
+	for _, v := range runs {
+		if wait = v.Left; enough(v.Job) {
+			break
 		}
 	}
-	return j.Need.Slot().Within(free.Slot())
+	return wait
 }

@@ -69,6 +69,7 @@ type outlook struct {
 	weight    float64 // of the users who have work
 	Start     float64 // what a piece has lately taken of its slot beyond its run time
 	meanShare float64 // of the users who have work
+	jumped    int     // cores, of all users
 	Round     int     // of the sweep
 }
 

@@ -71,6 +71,7 @@ type Job struct {
 	size     float32      // that it counts for in turns
 	Lost     float32      // run time that interruptions have cost it in all, if it cannot save
 	AtLeast  float32      // the longest of those runs, or what an image that it gave up had covered
+	Barren   float32      // as in spec.Job
 	Fork     float32      // as in spec.Job, until it is raced
 	ForkStep uint32
 
@@ -79,6 +80,7 @@ type Job struct {
 	Saves        bool
 	Guessed      bool  // need.time is what it is expected to take, and not its user's limit
 	Express      bool  // it is of a small task that is first in line
+	Jumped       bool  // it started out of turn, though its user had no lead left
 	Earlier      int32 // attempts, and
 	Preempted    int32 // those of them that were stopped on purpose
 	Starved      bool
@@ -94,6 +96,7 @@ type Job struct {
 	Waiting          bool
 	Cautious         float64 // since when it has been ready for a machine that is never reclaimed
 	Choosy           float64 // since when it has refused a slow one
+	Unpinned         float64 // since when it has been refused for want of room in a cache
 	Overtaken        float64 // since when narrower jobs had gone before it, when a pilot was last asked to make room
 	Entered          float64
 	Spots            []Spot // by region
@@ -119,16 +122,17 @@ type Job struct {
 // placement is where a job's inputs are, or are to go.
 type placement struct {
 	Group     *balance.Group
-	Home      *Region // the least loaded that holds or has ordered them all; nil if there is none
-	Nearest   *Region // where it lacks least, of the others
-	Streamed  *Region // where it may run though it is not ready, and fetch what it reads
-	Origin    *Source // that its misses go to
-	Load      float32 // on that region's link, in bytes a second
-	Density   float32 // waiting core-seconds per byte of its inputs
-	Through   int64   // bytes of that region's caches that are set aside for it to pass through
-	Scattered bool    // no region holds all its inputs, but each step could run somewhere
-	Due       *Region // whose link is to complete its inputs, whatever they are worth
-	Deferred  bool    // every region would have to fetch some of its inputs again, and none can afford that
+	Home      *Region  // the least loaded that holds or has ordered them all; nil if there is none
+	Nearest   *Region  // where it lacks least, of the others
+	Streamed  *Region  // where it may run though it is not ready, and fetch what it reads
+	Origin    *Source  // that its misses go to
+	Load      float32  // on that region's link, in bytes a second
+	Booked    Standing // with which it has that
+	Density   float32  // waiting core-seconds per byte of its inputs
+	Through   int64    // bytes of that region's caches that are set aside for it to pass through
+	Scattered bool     // no region holds all its inputs, but each step could run somewhere
+	Due       *Region  // whose link is to complete its inputs, whatever they are worth
+	Deferred  bool     // every region would have to fetch some of its inputs again, and none can afford that
 
 	choked  bool         // in some region
 	homedAs balance.Kind // under which its home counts it

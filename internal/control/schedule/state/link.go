@@ -32,7 +32,7 @@ type link struct {
 	Due        []*Job
 	Completing *Job    // the due job that it last had a file for
 	DueCredit  float64 // bytes that they may take before value has its turn again
-	MissLoad   float64 // bytes a second that streaming jobs will ask for
+	Misses     Misses
 
 	Ledger ledger
 	Orders spec.Orders
@@ -43,8 +43,8 @@ type Source struct {
 	Name     string
 	Region   *Region // nil for an origin
 	Mirrored bool    // it is several origins, of which each sends some files
-	MissLoad float64 // bytes a second that streaming jobs will ask of it
-	Index    int     // of its path in each link
+	Misses   Misses
+	Index    int // of its path in each link
 }
 
 // A path is one source, as one link sees it.

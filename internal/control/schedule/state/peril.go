@@ -23,8 +23,10 @@ func (s *Grid) InPeril(j *Job) bool {
 	return j.Peril > worthAWait && s.Pressure(j) > s.Weights.Critical
 }
 
-// Scout reports whether j is one of the four of its task that run early, to show how long the others take.
+const scouts = 4
+
+// Scout reports whether j is one of the few of its task that run early, to show how long the others take.
 func (j *Job) Scout() bool {
 	t := j.Task
-	return t.RunTimes.Finished == 0 && !t.Small() && j.Share == 1 && j.ID.Job%(t.Jobs/4+1) == 0
+	return t.RunTimes.Finished == 0 && !t.Small() && j.Share == 1 && j.ID.Job%(t.Jobs/scouts+1) == 0
 }

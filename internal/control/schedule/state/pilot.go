@@ -15,9 +15,11 @@ type Pilot struct {
 	Shape      *Shape
 	Free       Size
 	Only       *User
-	Vacated    []*User          // whose jobs have left it, oldest first
-	Gone       bool             // takes no more work
-	Reserved   *Job             // it drains until this fits
+	Vacated    []*User // whose jobs have left it, oldest first
+	Gone       bool    // takes no more work
+	Reserved   *Job    // it drains until this fits
+	reservedAt float64
+	charged    int              // cores, to the user of that job
 	Runs       []*Run           // that have its cores
 	Leaving    []spec.AttemptID // preempted for the job that is being bound
 	SpareSince float64          // when it last had no free core, or took a job
@@ -63,6 +65,9 @@ func (p *Pilot) Occupy(j *Job, times int) {
 // Refresh has p look for work at the next Match.
 func (s *Grid) Refresh(p *Pilot) {
 	s.LeaveOffer(p)
+	if p.Reserved != nil {
+		s.chargeReserved(p)
+	}
 	if !p.Gone && !p.IsFresh && p.Free.Cores > 0 {
 		p.IsFresh = true
 		r := p.Shape.Region
@@ -125,21 +130,35 @@ func (r *Region) PruneOffers() {
 	})
 }
 
-// Reserve has p take nothing else until j fits.
+// Reserve has p take nothing that would keep j waiting.
 func (s *Grid) Reserve(p *Pilot, j *Job) {
 	r := p.Shape.Region
 	j.reserve(p)
-	p.Reserved, r.Reserving = j, append(r.Reserving, p)
-	s.Charge(j.Task.Owner, 0, j.Need.Cores)
+	p.Reserved, p.reservedAt, r.Reserving = j, s.Now, append(r.Reserving, p)
+	s.chargeReserved(p)
 	s.LeaveOffer(p)
 }
+
+// chargeReserved has the job that p is reserved for count as running. While others use p meanwhile, only its idle cores count.
+func (s *Grid) chargeReserved(p *Pilot) {
+	cores := p.Reserved.Need.Cores
+	if slices.ContainsFunc(p.Runs, p.backfills) {
+		cores = min(cores, p.Free.Cores)
+	}
+	s.Charge(p.Reserved.Task.Owner, 0, cores-p.charged)
+	p.charged = cores
+}
+
+// backfills reports whether p, which is reserved, has taken v since.
+func (p *Pilot) backfills(v *Run) bool { return v.Started > p.reservedAt }
 
 // Unreserve frees the pilot that is making room for j, if there is one.
 func (s *Grid) Unreserve(j *Job) {
 	if p := j.Reserved; p != nil {
 		j.reserve(nil)
 		p.Reserved, p.Again = nil, p.IsFresh
-		s.Charge(j.Task.Owner, 0, -j.Need.Cores)
+		s.Charge(j.Task.Owner, 0, -p.charged)
+		p.charged = 0
 		s.Refresh(p)
 	}
 }

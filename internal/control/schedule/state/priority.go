@@ -1,6 +1,6 @@
 package state
 
-// Priorities order one user's tasks. They only ever put a job later than it would be, so they take nothing from other users.
+// Priorities order one user's tasks. A slot chooses its user first, and only then their job by priority (matching/priority.go).
 
 // priorities counts a user's jobs in the window by their tasks' priorities.
 type priorities struct {

@@ -110,6 +110,7 @@ func (r *Region) count(j *Job, sign int) {
 	if r == nil {
 		return
 	}
+	j.Feed.placed += sign
 	r.Work, r.HomedCores = r.Work+float64(sign)*j.Work(), r.HomedCores+sign*j.Need.Cores
 	r.workByMarket[j.homedAs.Rare] += float64(sign) * j.Work() * float64(j.homedAs.Each)
 	if j.homedAs.Steady {

@@ -31,6 +31,13 @@ type cacheSpace struct {
 	Unblocked float64 // when its link last did not wait for room
 	Lean      *Job    // the one that its link should take next if it is frugal, and
 	LeanUntil float64 // until when that stands
+
+	// The job that last lacked room for its inputs, though it could start soon. Some have from ShortSince until ShortUntil.
+	Claimant               *Job
+	ShortSince, ShortUntil float64
+	// The job for which running jobs' room is being gathered, since when, when it last asked, and when that room is expected.
+	Pinning                      *Job
+	PinSince, PinAsked, PinnedBy float64
 }
 
 // Resize brings the sums of r's caches up to date.

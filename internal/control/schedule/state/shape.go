@@ -198,10 +198,10 @@ func (s *Grid) reach(c *Class) *reach {
 
 // Fits reports whether r has, or a factory could start, a pilot for j.
 func (s *Grid) Fits(j *Job, r *Region) bool {
-	return !j.Spots[r.Index].Choked && s.HasPilotFor(j, r)
+	return !j.Spots[r.Index].Choked && !j.Spots[r.Index].Yields && s.HasPilotFor(j, r)
 }
 
-// HasPilotFor is Fits, whatever r's way out.
+// HasPilotFor is Fits, whatever r's way out and room.
 func (s *Grid) HasPilotFor(j *Job, r *Region) bool {
 	return s.Feedable(j, r) && !j.Spots[r.Index].Avoided &&
 		slices.ContainsFunc(s.reach(j.Class).shapes[r.Index], func(sh *Shape) bool { return s.Could(sh, j) }) &&

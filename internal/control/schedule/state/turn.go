@@ -45,6 +45,7 @@ type userTurns struct {
 	arrived      int     // of those, the ones that have joined it since
 	round        int     // of the sweep, when it was sorted
 	all, express lead
+	jumped       int // cores, see Jumps
 }
 
 // A lead is how far some of a user's jobs are ahead of an equal share, in core-seconds.
@@ -65,8 +66,12 @@ func (s *Grid) equalShare(u *User) float64 {
 	return float64(max(s.Cores, 1)) * min(u.Weight/s.weight, mostOfGrid)
 }
 
+// turnLength is the typical job's time, in which turns and leads are counted. Long jobs that only wait raise the mean,
+// and would lend every user hours of the whole grid, so it stays near that of the jobs which finish.
+func (s *Grid) turnLength() float64 { return min(s.Length, 4*s.Forecast.Typical()) }
+
 // expressLimit is the core-seconds of small tasks that one user may have first in line.
-func (s *Grid) expressLimit() float64 { return max(4, s.Capacity/250) * s.Length }
+func (s *Grid) expressLimit() float64 { return max(4, s.Capacity/250) * s.turnLength() }
 
 // slight reports whether all of t, which has waiting jobs, is little for the grid. Jobs that are first in line fetch their inputs
 // whatever those are worth, so on a small grid the last jobs of every task would fill the links.
@@ -80,13 +85,13 @@ func (s *Grid) advanceLeads(u *User, seconds float64) {
 	if len(u.queue) > 0 && float64(u.all.cores) < share { // or it could be saved up
 		credit = Never
 	}
-	u.all.advance(seconds, share, -credit, s.Weights.Turn*s.Length*share)
+	u.all.advance(seconds, share, -credit, s.Weights.Turn*s.turnLength()*share)
 	u.express.advance(seconds, share, 0, 2*s.expressLimit())
 }
 
 // leastWork is j's work, unless that is too little to be believed.
 func (s *Grid) leastWork(j *Job) float64 {
-	return max(j.Work(), leastJob*s.Length*float64(j.Share)*float64(j.Need.Cores))
+	return max(j.Work(), leastJob*s.turnLength()*float64(j.Share)*float64(j.Need.Cores))
 }
 
 // sizeOf is the most that j needs of the cores, the caches or the links, in core-seconds that are as large a part of the grid's.
@@ -121,6 +126,9 @@ func (s *Grid) Expect(j *Job, sign int) {
 		j.size = float32(s.leastWork(j))
 	}
 	u, size := j.Task.Owner, float64(sign)*float64(j.size)
+	if j.Feed.running += sign; j.Jumped {
+		u.jumped, s.jumped = u.jumped+sign*j.Need.Cores, s.jumped+sign*j.Need.Cores
+	}
 	if u.all.expected += size; j.Express {
 		u.express.cores, u.express.expected = u.express.cores+sign*j.Need.Cores, u.express.expected+size
 	}
@@ -151,7 +159,7 @@ func (s *Grid) reviewTurns(u *User) {
 	slices.SortStableFunc(u.queue, func(a, b *Task) int {
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.left(), b.left()))
 	})
-	unit := s.equalShare(u) * s.Length
+	unit := s.equalShare(u) * s.turnLength()
 	eased := math.Exp2(min(u.all.had, 0) / unit / halving)
 	past := s.Weights.Past * u.Share / max(s.meanShare, u.Share/float64(len(s.UserList)), 1e-9)
 	upTo, room := 0.0, s.expressLimit()-u.express.owed()
@@ -172,6 +180,24 @@ func (s *Grid) reviewTurns(u *User) {
 
 // InTurn reports whether t goes before the tasks that go by fair share.
 func (s *Grid) InTurn(t *Task) bool { return t.Turn < s.Weights.Turn }
+
+// overdrawn reports whether u's lead leaves none of their tasks in turn.
+func (s *Grid) overdrawn(u *User) bool {
+	return u.all.owed() >= s.Weights.Turn*s.turnLength()*s.equalShare(u)
+}
+
+// Jumps reports whether j, which is to start from its board in r, would take a turn that its user's lead does not pay for.
+func (s *Grid) Jumps(j *Job, r *Region) bool {
+	return s.Planned() && j.Spots[r.Index].Lane.Seat.Board.Tier() == TurnTier && !s.InTurn(j.Task) && s.overdrawn(j.Task.Owner)
+}
+
+// MayJump reports whether j may go before its task's turn. Every such favour is paid from its user's lead. Once that is spent,
+// such jobs may hold only an equal share. A few more, and any that could end the night, may jump while all users' hold under half of the grid.
+func (s *Grid) MayJump(j *Job) bool {
+	u := j.Task.Owner
+	paid := !s.overdrawn(u) || float64(u.jumped) < s.equalShare(u)
+	return paid || 2*s.jumped < s.Cores && (u.jumped < scouts || s.Pressure(j) > s.Weights.Critical)
+}
 
 // TurnPiece is the length up to which a piece holds t up by less than a cut costs. It ends with t's turn, or adds little to what t has waited already.
 func (s *Grid) TurnPiece(t *Task) float64 {
