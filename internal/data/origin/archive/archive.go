@@ -27,6 +27,8 @@ var (
 	ErrUnproven = errors.New("may have files that cannot be seen")
 	// ErrInvalid says that a path leaves the archive, or names something that cannot be served.
 	ErrInvalid = errors.New("cannot be served")
+	// errDenied says nothing of a file: a credential may have lapsed, which is the operator's to mend while jobs wait.
+	errDenied = errors.New("is closed to the origin")
 )
 
 // NoFolder is an ErrMissing of a path whose folder is not there either, on at least one data server. A disk that leaves with its mount point,

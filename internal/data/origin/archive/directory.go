@@ -41,8 +41,10 @@ func classify(name string, err error) error {
 		return missing(name)
 	case !errors.As(err, &errno): // the only error that os.Root makes up itself
 		return fmt.Errorf("%q %w: it leaves the archive through a symlink (only relative ones that stay inside are followed)", name, ErrInvalid)
-	case errno == syscall.ELOOP, errors.Is(err, fs.ErrPermission):
+	case errno == syscall.ELOOP:
 		return fmt.Errorf("%q %w: %w", name, ErrInvalid, errno)
+	case errors.Is(err, fs.ErrPermission):
+		return fmt.Errorf("%q %w: %w", name, errDenied, errno)
 	}
 	return err
 }

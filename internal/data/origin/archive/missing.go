@@ -183,7 +183,7 @@ func absent(v volume, name string, entriesOf func(folder, child string) (map[str
 			return unproven(name, "%s lacks the archive's root, or %w; is it mounted?", v, errUnlisted)
 		case errors.Is(err, errUnlisted):
 			return unproven(name, "%s %w", v, errUnlisted)
-		case errors.Is(err, ErrInvalid):
+		case errors.Is(err, ErrInvalid), errors.Is(err, errDenied):
 			return unproven(name, "%s", err.Error())
 		case err != nil:
 			return err

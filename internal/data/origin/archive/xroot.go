@@ -230,7 +230,7 @@ func xrootRefusal(code uint32, message string) error {
 	case xrootNotFound:
 		return fmt.Errorf("%s: %w", message, ErrMissing)
 	case xrootNotAuthorized:
-		return fmt.Errorf("%s: it %w", message, ErrInvalid)
+		return fmt.Errorf("%s: it %w", message, errDenied)
 	}
 	return errors.New(message)
 }
