@@ -1405,6 +1405,51 @@ func (x *CompareResponse) GetAwaited() []string {
 	return nil
 }
 
+// A Comparison is what an origin has heard of the other copies of a file.
+type Comparison struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Answers       map[string]*HashResponse `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in CompareResponse
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_api_origin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Comparison) GetAnswers() map[string]*HashResponse {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -1414,7 +1459,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_api_origin_proto_msgTypes[24]
+	mi := &file_api_origin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1471,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[24]
+	mi := &file_api_origin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1484,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{24}
+	return file_api_origin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VouchRequest) GetFile() uint64 {
@@ -1462,7 +1507,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_api_origin_proto_msgTypes[25]
+	mi := &file_api_origin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1519,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[25]
+	mi := &file_api_origin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1532,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{25}
+	return file_api_origin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VouchResponse) GetVouched() bool {
@@ -1627,6 +1672,12 @@ const file_api_origin_proto_rawDesc = "" +
 	"\aawaited\x18\x02 \x03(\tR\aawaited\x1aQ\n" +
 	"\fAnswersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\n" +
+	"Comparison\x12:\n" +
+	"\aanswers\x18\x01 \x03(\v2 .tess.v1.Comparison.AnswersEntryR\aanswers\x1aQ\n" +
+	"\fAnswersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x01\"\"\n" +
 	"\fVouchRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\"\x86\x01\n" +
@@ -1664,7 +1715,7 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_origin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_origin_proto_goTypes = []any{
 	(HashAheadResponse_Outcome)(0), // 0: tess.v1.HashAheadResponse.Outcome
 	(*SweptDatasetsRequest)(nil),   // 1: tess.v1.SweptDatasetsRequest
@@ -1691,57 +1742,61 @@ var file_api_origin_proto_goTypes = []any{
 	(*RucioFile)(nil),              // 22: tess.v1.RucioFile
 	(*CompareRequest)(nil),         // 23: tess.v1.CompareRequest
 	(*CompareResponse)(nil),        // 24: tess.v1.CompareResponse
-	(*VouchRequest)(nil),           // 25: tess.v1.VouchRequest
-	(*VouchResponse)(nil),          // 26: tess.v1.VouchResponse
-	nil,                            // 27: tess.v1.ListResponse.RefusedEntry
-	nil,                            // 28: tess.v1.ListResponse.NoFolderEntry
-	nil,                            // 29: tess.v1.CompareResponse.AnswersEntry
-	(*File)(nil),                   // 30: tess.v1.File
+	(*Comparison)(nil),             // 25: tess.v1.Comparison
+	(*VouchRequest)(nil),           // 26: tess.v1.VouchRequest
+	(*VouchResponse)(nil),          // 27: tess.v1.VouchResponse
+	nil,                            // 28: tess.v1.ListResponse.RefusedEntry
+	nil,                            // 29: tess.v1.ListResponse.NoFolderEntry
+	nil,                            // 30: tess.v1.CompareResponse.AnswersEntry
+	nil,                            // 31: tess.v1.Comparison.AnswersEntry
+	(*File)(nil),                   // 32: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
 	3,  // 0: tess.v1.SweptDatasetsResponse.datasets:type_name -> tess.v1.SweptDataset
-	30, // 1: tess.v1.SweptEntriesResponse.files:type_name -> tess.v1.File
-	30, // 2: tess.v1.LookForTreesRequest.files:type_name -> tess.v1.File
+	32, // 1: tess.v1.SweptEntriesResponse.files:type_name -> tess.v1.File
+	32, // 2: tess.v1.LookForTreesRequest.files:type_name -> tess.v1.File
 	8,  // 3: tess.v1.LookForTreesResponse.trees:type_name -> tess.v1.TreeState
-	30, // 4: tess.v1.OfferTreeRequest.file:type_name -> tess.v1.File
-	30, // 5: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	32, // 4: tess.v1.OfferTreeRequest.file:type_name -> tess.v1.File
+	32, // 5: tess.v1.ListResponse.files:type_name -> tess.v1.File
 	15, // 6: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
 	14, // 7: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
 	13, // 8: tess.v1.ListResponse.other_copies:type_name -> tess.v1.OtherCopy
-	27, // 9: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
-	28, // 10: tess.v1.ListResponse.no_folder:type_name -> tess.v1.ListResponse.NoFolderEntry
-	30, // 11: tess.v1.HashRequest.file:type_name -> tess.v1.File
-	30, // 12: tess.v1.HashAheadRequest.file:type_name -> tess.v1.File
+	28, // 9: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
+	29, // 10: tess.v1.ListResponse.no_folder:type_name -> tess.v1.ListResponse.NoFolderEntry
+	32, // 11: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	32, // 12: tess.v1.HashAheadRequest.file:type_name -> tess.v1.File
 	0,  // 13: tess.v1.HashAheadResponse.outcome:type_name -> tess.v1.HashAheadResponse.Outcome
 	22, // 14: tess.v1.RucioResponse.files:type_name -> tess.v1.RucioFile
-	30, // 15: tess.v1.RucioFile.file:type_name -> tess.v1.File
-	29, // 16: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
-	17, // 17: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
-	11, // 18: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	16, // 19: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
-	18, // 20: tess.v1.Archive.HashAhead:input_type -> tess.v1.HashAheadRequest
-	20, // 21: tess.v1.Archive.Rucio:input_type -> tess.v1.RucioRequest
-	23, // 22: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
-	25, // 23: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
-	1,  // 24: tess.v1.Replicas.Datasets:input_type -> tess.v1.SweptDatasetsRequest
-	4,  // 25: tess.v1.Replicas.Entries:input_type -> tess.v1.SweptEntriesRequest
-	6,  // 26: tess.v1.Trees.Look:input_type -> tess.v1.LookForTreesRequest
-	9,  // 27: tess.v1.Trees.Offer:input_type -> tess.v1.OfferTreeRequest
-	12, // 28: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	17, // 29: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
-	19, // 30: tess.v1.Archive.HashAhead:output_type -> tess.v1.HashAheadResponse
-	21, // 31: tess.v1.Archive.Rucio:output_type -> tess.v1.RucioResponse
-	24, // 32: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
-	26, // 33: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
-	2,  // 34: tess.v1.Replicas.Datasets:output_type -> tess.v1.SweptDatasetsResponse
-	5,  // 35: tess.v1.Replicas.Entries:output_type -> tess.v1.SweptEntriesResponse
-	7,  // 36: tess.v1.Trees.Look:output_type -> tess.v1.LookForTreesResponse
-	10, // 37: tess.v1.Trees.Offer:output_type -> tess.v1.OfferTreeResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	32, // 15: tess.v1.RucioFile.file:type_name -> tess.v1.File
+	30, // 16: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	31, // 17: tess.v1.Comparison.answers:type_name -> tess.v1.Comparison.AnswersEntry
+	17, // 18: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	17, // 19: tess.v1.Comparison.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	11, // 20: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	16, // 21: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	18, // 22: tess.v1.Archive.HashAhead:input_type -> tess.v1.HashAheadRequest
+	20, // 23: tess.v1.Archive.Rucio:input_type -> tess.v1.RucioRequest
+	23, // 24: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	26, // 25: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
+	1,  // 26: tess.v1.Replicas.Datasets:input_type -> tess.v1.SweptDatasetsRequest
+	4,  // 27: tess.v1.Replicas.Entries:input_type -> tess.v1.SweptEntriesRequest
+	6,  // 28: tess.v1.Trees.Look:input_type -> tess.v1.LookForTreesRequest
+	9,  // 29: tess.v1.Trees.Offer:input_type -> tess.v1.OfferTreeRequest
+	12, // 30: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	17, // 31: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	19, // 32: tess.v1.Archive.HashAhead:output_type -> tess.v1.HashAheadResponse
+	21, // 33: tess.v1.Archive.Rucio:output_type -> tess.v1.RucioResponse
+	24, // 34: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	27, // 35: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
+	2,  // 36: tess.v1.Replicas.Datasets:output_type -> tess.v1.SweptDatasetsResponse
+	5,  // 37: tess.v1.Replicas.Entries:output_type -> tess.v1.SweptEntriesResponse
+	7,  // 38: tess.v1.Trees.Look:output_type -> tess.v1.LookForTreesResponse
+	10, // 39: tess.v1.Trees.Offer:output_type -> tess.v1.OfferTreeResponse
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -1756,7 +1811,7 @@ func file_api_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

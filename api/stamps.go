@@ -15,8 +15,8 @@ const (
 	InodeSuffix = "/inode"
 	// WeakSuffix ends a key that says that the file could be replaced with no change to the others.
 	WeakSuffix = "/weak"
-	// DrainingSuffix ends a key that says that the origin was draining at the file's first read, so its copy may not have been compared.
-	DrainingSuffix = "/draining"
+	// LeftOutSuffix ends a key that says that the origin had no say in the file's first read. In 0.9 only one that was draining got it.
+	LeftOutSuffix = "/draining"
 	// UnheardStamp is a key of no origin. It says that some origin did not tell whether it has the file.
 	UnheardStamp = "/unheard"
 )

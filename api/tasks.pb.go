@@ -5332,6 +5332,7 @@ type SetHashRequest struct {
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Stamps        map[string]uint64      `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // the caller's, as in File, taken before it read the file
 	NamesAgree    bool                   `protobuf:"varint,4,opt,name=names_agree,json=namesAgree,proto3" json:"names_agree,omitempty"`                                                  // all of VouchResponse.other_names have these bytes too
+	Compared      *Comparison            `protobuf:"bytes,5,opt,name=compared,proto3" json:"compared,omitempty"`                                                                         // unset if the caller did not take it for a first read; never logged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5394,9 +5395,17 @@ func (x *SetHashRequest) GetNamesAgree() bool {
 	return false
 }
 
+func (x *SetHashRequest) GetCompared() *Comparison {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
+}
+
 type SetHashResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Awaited       []string               `protobuf:"bytes,2,rep,name=awaited,proto3" json:"awaited,omitempty"` // if there is no hash: the origins whose copies must be compared first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5434,6 +5443,13 @@ func (*SetHashResponse) Descriptor() ([]byte, []int) {
 func (x *SetHashResponse) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *SetHashResponse) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
 	}
 	return nil
 }
@@ -5782,7 +5798,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/hours.proto\x1a\x0fapi/pilot.proto\"\xf8\a\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/hours.proto\x1a\x10api/origin.proto\x1a\x0fapi/pilot.proto\"\xf8\a\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -6318,18 +6334,20 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\"f\n" +
 	"\fOpenResponse\x12$\n" +
 	"\x05input\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x05input\x120\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"\xd1\x01\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"\x82\x02\n" +
 	"\x0eSetHashRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12;\n" +
 	"\x06stamps\x18\x03 \x03(\v2#.tess.v1.SetHashRequest.StampsEntryR\x06stamps\x12\x1f\n" +
 	"\vnames_agree\x18\x04 \x01(\bR\n" +
-	"namesAgree\x1a9\n" +
+	"namesAgree\x12/\n" +
+	"\bcompared\x18\x05 \x01(\v2\x13.tess.v1.ComparisonR\bcompared\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"?\n" +
 	"\x0fSetHashResponse\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"6\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
+	"\aawaited\x18\x02 \x03(\tR\aawaited\"6\n" +
 	"\fEndedRequest\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"7\n" +
 	"\rEndedResponse\x12&\n" +
@@ -6510,8 +6528,9 @@ var file_api_tasks_proto_goTypes = []any{
 	(Cause)(0),                   // 102: tess.v1.Cause
 	(*TaskHours)(nil),            // 103: tess.v1.TaskHours
 	(*Input)(nil),                // 104: tess.v1.Input
-	(*HoursRequest)(nil),         // 105: tess.v1.HoursRequest
-	(*Hours)(nil),                // 106: tess.v1.Hours
+	(*Comparison)(nil),           // 105: tess.v1.Comparison
+	(*HoursRequest)(nil),         // 106: tess.v1.HoursRequest
+	(*Hours)(nil),                // 107: tess.v1.Hours
 }
 var file_api_tasks_proto_depIdxs = []int32{
 	87,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
@@ -6602,77 +6621,78 @@ var file_api_tasks_proto_depIdxs = []int32{
 	104, // 85: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
 	94,  // 86: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
 	85,  // 87: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	98,  // 88: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	98,  // 89: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	68,  // 90: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	86,  // 91: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 92: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 93: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 94: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 95: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 96: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 97: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 98: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	21,  // 99: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	23,  // 100: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 101: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	28,  // 102: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	35,  // 103: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	37,  // 104: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	19,  // 105: tess.v1.Tasks.Judge:input_type -> tess.v1.Verdict
-	39,  // 106: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	42,  // 107: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	105, // 108: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
-	45,  // 109: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	49,  // 110: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	47,  // 111: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	52,  // 112: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	50,  // 113: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	54,  // 114: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	56,  // 115: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	58,  // 116: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	48,  // 117: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	61,  // 118: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	63,  // 119: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	70,  // 120: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	67,  // 121: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	65,  // 122: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 123: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 124: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 125: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 126: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 127: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 128: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	20,  // 129: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	22,  // 130: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	24,  // 131: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 132: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	29,  // 133: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	36,  // 134: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	38,  // 135: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	20,  // 136: tess.v1.Tasks.Judge:output_type -> tess.v1.TaskStatus
-	40,  // 137: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	43,  // 138: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	106, // 139: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
-	46,  // 140: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	46,  // 141: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	57,  // 142: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	53,  // 143: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	51,  // 144: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	55,  // 145: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	57,  // 146: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	60,  // 147: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	46,  // 148: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	62,  // 149: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	64,  // 150: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	71,  // 151: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	69,  // 152: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	66,  // 153: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	123, // [123:154] is the sub-list for method output_type
-	92,  // [92:123] is the sub-list for method input_type
-	92,  // [92:92] is the sub-list for extension type_name
-	92,  // [92:92] is the sub-list for extension extendee
-	0,   // [0:92] is the sub-list for field type_name
+	105, // 88: tess.v1.SetHashRequest.compared:type_name -> tess.v1.Comparison
+	98,  // 89: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	98,  // 90: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	68,  // 91: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	86,  // 92: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 93: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 94: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 95: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 96: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 97: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 98: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 99: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	21,  // 100: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	23,  // 101: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 102: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	28,  // 103: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	35,  // 104: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	37,  // 105: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	19,  // 106: tess.v1.Tasks.Judge:input_type -> tess.v1.Verdict
+	39,  // 107: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	42,  // 108: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	106, // 109: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
+	45,  // 110: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	49,  // 111: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	47,  // 112: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	52,  // 113: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	50,  // 114: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	54,  // 115: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	56,  // 116: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	58,  // 117: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	48,  // 118: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	61,  // 119: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	63,  // 120: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	70,  // 121: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	67,  // 122: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	65,  // 123: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 124: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 125: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 126: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 127: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 128: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 129: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	20,  // 130: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	22,  // 131: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	24,  // 132: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 133: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	29,  // 134: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	36,  // 135: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	38,  // 136: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	20,  // 137: tess.v1.Tasks.Judge:output_type -> tess.v1.TaskStatus
+	40,  // 138: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	43,  // 139: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	107, // 140: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
+	46,  // 141: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	46,  // 142: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	57,  // 143: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	53,  // 144: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	51,  // 145: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	55,  // 146: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	57,  // 147: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	60,  // 148: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	46,  // 149: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	62,  // 150: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	64,  // 151: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	71,  // 152: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	69,  // 153: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	66,  // 154: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	124, // [124:155] is the sub-list for method output_type
+	93,  // [93:124] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -6684,6 +6704,7 @@ func file_api_tasks_proto_init() {
 	file_api_delivery_proto_init()
 	file_api_grid_proto_init()
 	file_api_hours_proto_init()
+	file_api_origin_proto_init()
 	file_api_pilot_proto_init()
 	file_api_tasks_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[20].OneofWrappers = []any{}

@@ -282,7 +282,12 @@ type Past struct {
 	Copies
 	Read      bool     // an entry of the file's size has a hash
 	Unstamped bool     // the file is an entry that no origin has been seen with, or that not all have told of
-	Draining  []string // origins that were draining at the entry's first read
+	LeftOut   []string // origins that had no say in the entry's first read
+}
+
+// Expects reports whether an origin has been seen with the path, or none has and it may be the one.
+func (past Past) Expects(origin string) bool {
+	return slices.Contains(past.Seen, origin) || len(past.Seen) == 0 && !slices.Contains(past.Gone, origin)
 }
 
 // PastOf takes an entry or a listed file.
@@ -299,8 +304,8 @@ func PastOf(r pebble.Reader, f *api.File) (past Past, _ error) {
 		}
 		past.Unstamped = past.Unstamped || s.GetFile() == f.GetId() && (len(s.GetStamps()) == 0 || s.GetStamps()[api.UnheardStamp] != 0)
 		for key := range s.GetStamps() {
-			if origin, ok := strings.CutSuffix(key, api.DrainingSuffix); ok && s.GetFile() == f.GetId() {
-				past.Draining = append(past.Draining, origin)
+			if origin, ok := strings.CutSuffix(key, api.LeftOutSuffix); ok && s.GetFile() == f.GetId() {
+				past.LeftOut = append(past.LeftOut, origin)
 			}
 		}
 		past.Read = past.Read || other.GetSize() == f.GetSize() && len(other.GetHash()) > 0

@@ -40,6 +40,7 @@ type unhashed struct {
 	*api.File
 	index   uint64 // in its dataset
 	origins []*api.Node
+	past    catalog.Past
 }
 
 type hasher struct {
@@ -195,7 +196,7 @@ func (h *hasher) page(d *catalog.Header, index, end uint64) (files []unhashed, e
 				var past catalog.Past
 				past, err = catalog.PastOf(r, f)
 				if unasked := h.unasked(origins, f, past); len(unasked) > 0 {
-					files = append(files, unhashed{f, index, unasked})
+					files = append(files, unhashed{f, index, unasked, past})
 				}
 			}
 			index++
@@ -211,7 +212,7 @@ func (h *hasher) putOff(s *sweep, f unhashed, origin *api.Node, outcome api.Hash
 	defer h.mu.Unlock()
 	if outcome == api.HashAheadResponse_OUTCOME_NOT_NOW {
 		s.next, h.resting[origin.GetName()] = min(s.next, f.index), time.Now().Add(lease)
-	} else {
+	} else if s.again.IsZero() {
 		s.again = time.Now().Add(aheadRest * lease)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +23,8 @@ import (
 // A file with no adler32 in the catalogue gets its hash, when it is added or first read, only from copies that all agree.
 // Each origin that has been seen with its path has a say until it is drained, shows that its copy is gone, or an admin says so.
 // If a list named the path, and not every origin told whether it has it, any may have a newer version or the only sound copy, so all have a say.
+// The leader decides who that is when it is given the hash, since an origin may not know of all others, and more may have listed the file meanwhile.
+// It logs with the hash which origins had no say. Their copies are compared later, and before they are retired.
 
 // hashPatience is how long an origin has to say how its reading is going, which it does within a second.
 // Each step of reaching it adds the time so far, so a far origin is heard, and a dead one costs no more.
@@ -40,21 +41,31 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 	if err != nil || len(entry.GetHash()) > 0 {
 		return &api.CompareResponse{}, err
 	}
-	others := slices.DeleteFunc(holders(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool { return n.GetName() == auth.Caller(ctx).GetName() })
+	caller := auth.Caller(ctx).GetName()
+	others := svc.otherHolders(entry, caller)
 	resp := &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}
 	return frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.CompareResponse, error) {
 		past, err := catalog.PastOf(r, entry)
-		caller := auth.Caller(ctx).GetName()
-		// The caller was asked for the file when it was added, and lacked it. So its copy is of no older version.
-		madeSince := len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), caller) && len(past.Seen) > 0 && !slices.Contains(past.Seen, caller)
-		for _, n := range others {
-			answer := resp.GetAnswers()[n.GetName()]
-			if moved := madeSince && answer.GetNoFolder(); !moved && awaited(n, answer, slices.Contains(past.Seen, n.GetName()), past.Unstamped) {
-				resp.Awaited = append(resp.Awaited, n.GetName())
-			}
-		}
+		resp.Awaited = awaitedAmong(others, resp.GetAnswers(), entry, past, caller)
 		return resp, err
 	})
+}
+
+func (svc *Service) otherHolders(entry *api.File, caller string) []*api.Node {
+	return slices.DeleteFunc(holders(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool { return n.GetName() == caller })
+}
+
+// awaitedAmong returns the origins without which the caller's copy may not give an entry its hash.
+func awaitedAmong(others []*api.Node, heard answers, entry *api.File, past catalog.Past, caller string) (names []string) {
+	// The caller was asked for the file when it was added, and lacked it. So its copy is of no older version.
+	madeSince := len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), caller) && len(past.Seen) > 0 && !slices.Contains(past.Seen, caller)
+	for _, n := range others {
+		answer := heard[n.GetName()]
+		if moved := madeSince && answer.GetNoFolder(); !moved && awaited(n, answer, slices.Contains(past.Seen, n.GetName()), past.Unstamped) {
+			names = append(names, n.GetName())
+		}
+	}
+	return names
 }
 
 // holders returns the origins that are expected to have a file.
@@ -67,8 +78,7 @@ func holders(origins []*api.Node, f *api.File) []*api.Node {
 // awaited reports whether an origin has yet to have its say on a file. seen says that it has had a copy, and suspected that it may have one.
 // An operator does without an origin by draining it, but one that is reading its copy is still heard out.
 func awaited(origin *api.Node, answer *api.HashResponse, seen, suspected bool) bool {
-	silent := answer == nil || answer.GetPending() || answer.GetFailed()
-	return (!origin.GetDraining() || answer.GetPending()) && (silent && (seen || suspected) || (answer.GetUnproven() || answer.GetNoFolder()) && seen)
+	return (seen || suspected) && !tells(answer, seen) && (!origin.GetDraining() || answer.GetPending())
 }
 
 // Vouch implements api.ReplicasHandler.
@@ -138,17 +148,47 @@ func (svc *Service) SetHash(ctx context.Context, req *api.SetHashRequest) (*api.
 	if err := svc.checkFirstRead(ctx, req); err != nil {
 		return nil, err
 	}
+	missed, leftOut, err := svc.whoHadNoSay(ctx, req)
+	if err != nil || len(missed) > 0 {
+		return &api.SetHashResponse{Awaited: missed}, err
+	}
+	req.Compared = nil
+	for _, origin := range leftOut {
+		proto.Merge(req, &api.SetHashRequest{Stamps: map[string]uint64{origin + api.LeftOutSuffix: 1}})
+	}
 	result, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_SetHash{SetHash: req}})
-	for key := range req.GetStamps() {
-		if origin, ok := strings.CutSuffix(key, api.DrainingSuffix); ok {
-			svc.missedRead.Store(origin, true)
-		}
+	for _, origin := range leftOut {
+		svc.missedRead.Store(origin, true)
+		svc.doubt(origin)
 	}
 	return &api.SetHashResponse{Hash: result.Hash}, err
 }
 
+// whoHadNoSay returns the origins that a first read must still wait for, and all that it has not heard.
+// A caller that makes no comparison cannot be sent back for one: it is of release 0.9, or its reader knew the hash from before a restore.
+func (svc *Service) whoHadNoSay(ctx context.Context, req *api.SetHashRequest) (missed, leftOut []string, err error) {
+	caller, heard := auth.Caller(ctx).GetName(), req.GetCompared().GetAnswers()
+	err = svc.Front.Log.View(func(r pebble.Reader) error { // checkFirstRead has brought it up to date
+		entry, err := catalog.File(r, req.GetFile())
+		if err != nil || len(entry.GetHash()) > 0 || entry.Adler32 != nil || entry.GetSize() == 0 {
+			return err
+		}
+		past, err := catalog.PastOf(r, entry)
+		others := svc.otherHolders(entry, caller)
+		if req.GetCompared() != nil {
+			missed = awaitedAmong(others, heard, entry, past, caller)
+		}
+		for _, n := range others {
+			if answer := heard[n.GetName()]; !tells(answer, past.Expects(n.GetName())) || differs(answer, req.GetHash()) {
+				leftOut = append(leftOut, n.GetName())
+			}
+		}
+		return err
+	})
+	return missed, leftOut, err
+}
+
 // checkFirstRead keeps an entry from getting its hash from a file's old version, or from another file that a link has moved to.
-// It notes in the request which origins' drains must still compare their copies.
 func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest) error {
 	caller := auth.Caller(ctx).GetName()
 	unread, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.File, error) {
@@ -162,11 +202,6 @@ func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest)
 		}
 		if err != nil || len(entry.GetHash()) > 0 {
 			return nil, err
-		}
-		for _, n := range holders(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry) {
-			if n.GetDraining() && n.GetName() != caller && entry.Adler32 == nil {
-				proto.Merge(req, &api.SetHashRequest{Stamps: map[string]uint64{n.GetName() + api.DrainingSuffix: 1}})
-			}
 		}
 		lags, err := catalog.Lags(r, entry, caller, req.GetStamps())
 		if lags {

@@ -17,8 +17,8 @@ import (
 func (svc *Service) noteDispute(ctx context.Context, d *catalog.Dispute) bool {
 	if its := (auditedCopy{d.GetFile(), d.GetOrigin()}); d.GetOver() {
 		svc.disputed.Delete(its)
-	} else {
-		svc.disputed.Store(its, d)
+	} else if _, known := svc.disputed.Swap(its, d); !known {
+		svc.doubt(d.GetOrigin())
 	}
 	stands, err := frontend.Read(ctx, svc.Front, d.Stands)
 	if err == nil && stands == d.GetOver() {

@@ -1,6 +1,7 @@
 package datasets_test
 
 import (
+	"context"
 	"fmt"
 	"hash/adler32"
 	"net/http"
@@ -256,4 +257,131 @@ func TestARemovalOutlastsALookAtTheGrid(t *testing.T) {
 	g.add("f")
 	look.Store(true)
 	g.Run("admin", "node", "remove", "origin-0")
+}
+
+// Bug 6101.
+func TestADrainJudgesAgainAFileThatIsFirstReadDuringItsSearch(t *testing.T) {
+	t.Parallel()
+	g, old := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	for _, name := range []string{"0", "1", "2", "3", "4", "5", "6", "7"} { // as many as are compared at once
+		g.Write(g.Archive, "run/"+name, []byte(name))
+		g.Write(old, "run/"+name, []byte(name))
+	}
+	g.Write(g.Archive, "run/f", []byte("goof"))
+	g.Write(old, "run/f", []byte("good"))
+	var draining atomic.Bool
+	var busy atomic.Int32
+	mended, mend := context.WithCancel(t.Context())
+	dav := &webdav.Handler{FileSystem: webdav.Dir(old), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/run/") && mended.Err() == nil {
+			if !draining.Load() || r.URL.Path == "/run/f" {
+				http.Error(w, "maintenance", http.StatusServiceUnavailable)
+				return
+			}
+			busy.Add(1)
+			<-mended.Done()
+		}
+		dav.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	defer mend()
+	g.addOrigin("old", server.URL, "--hash-ahead=false")
+	dataset := g.add("run")
+	draining.Store(true)
+	g.Run("admin", "node", "drain", "old")
+	g.Eventually("the search to be busy", func() bool { g.Try("grid", "--check"); return busy.Load() >= 8 })
+	g.gives("goof", dataset, "run/f")
+	g.Write(g.Archive, "run/f", []byte("good"))
+	mend()
+	g.refuses("first read without", "admin", "node", "remove", "old")
+	g.Run("dataset", "rm", dataset)
+	g.awaitProblem("")
+}
+
+// Bug 6102.
+func TestADrainTakesNoCopyOnTrustWhileItsOwnDiskIsAway(t *testing.T) {
+	t.Parallel()
+	for _, read := range []bool{false, true} {
+		t.Run(fmt.Sprint("read=", read), func(t *testing.T) {
+			t.Parallel()
+			g, later, away := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir(), t.TempDir()+"/disk"
+			g.Write(g.Archive, "disk/f", []byte("good"))
+			g.Write(g.Archive, "other", nil)
+			if dataset := g.add("disk"); read {
+				g.gives("good", dataset, "disk/f")
+			}
+			g.check(os.Rename(g.Archive+"/disk", away))
+			g.Write(later, "disk/f", []byte("goof"))
+			g.addOrigin("later", later, "--hash-ahead=false")
+			g.Run("admin", "node", "drain", "origin-0")
+			g.refuses("tess admin forget origin-0 disk", "admin", "node", "remove", "origin-0")
+			g.check(os.Rename(away, g.Archive+"/disk"))
+			g.awaitProblem("the same bytes")
+			g.check(os.Rename(g.Archive+"/disk", away))
+			g.Run("admin", "forget", "origin-0", "disk")
+			g.Eventually("its removal", func() bool { _, _, code := g.Try("admin", "node", "remove", "origin-0"); return code == 0 })
+		})
+	}
+}
+
+// Bug 6103. The second origin stands for one that the first has not heard of: it lists the file once the first has asked whom to compare with.
+func TestAnOriginThatListsAFileDuringItsFirstReadHasItsSay(t *testing.T) {
+	t.Parallel()
+	g, first := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	g.Write(first, "f", []byte("goof"))
+	var hold atomic.Bool
+	reading := make(chan struct{})
+	listed, goOn := context.WithCancel(t.Context())
+	dav := &webdav.Handler{FileSystem: webdav.Dir(first), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.URL.Path == "/f" && hold.Swap(false) {
+			close(reading)
+			<-listed.Done()
+		}
+		dav.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	defer goOn()
+	g.Write(g.Archive, "other", nil)
+	g.addOrigin("first", server.URL, "--hash-ahead=false")
+	dataset := g.add("f")
+	hold.Store(true)
+	task := g.Run("submit", "--dataset", dataset, "--", "cat", "{input}")
+	<-reading
+	b := g.addMirror()
+	g.Write(b.dir, "f", []byte("good"))
+	b.noBytes.Store(true)
+	g.add("f")
+	goOn()
+	g.Eventually("the read to wait for the other copy", func() bool {
+		if _, _, code := g.Try("wait", task, "--timeout", "10ms"); code == 0 {
+			t.Fatal("a job committed from one copy")
+		}
+		out, said, _ := g.Try("grid", "--check")
+		return strings.Contains(out+said, "its first read waits until its copy at b")
+	})
+	g.Write(b.dir, "f", []byte("goof"))
+	b.noBytes.Store(false)
+	g.prints(task, "goof")
+}
+
+// Bug 6103.
+func TestADrainComparesAFileThatGotItsHashFromAnAdditionWithoutItsOrigin(t *testing.T) {
+	t.Parallel()
+	g, old, away := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir(), t.TempDir()+"/disk"
+	b := g.addMirror()
+	g.Write(g.Archive, "disk/f", []byte("goof"))
+	g.Write(b.dir, "disk/f", []byte("goof"))
+	g.Write(old, "disk/f", []byte("good"))
+	g.Write(old, "other", nil)
+	g.addOrigin("old", old)
+	b.noBytes.Store(true)
+	g.add("disk/f")
+	g.check(os.Rename(old+"/disk", away))
+	g.Run("admin", "node", "drain", "old")
+	b.noBytes.Store(false)
+	g.gives("goof", g.add("disk/f"), "disk/f")
+	g.check(os.Rename(away, old+"/disk"))
+	g.awaitProblem("first read without")
 }

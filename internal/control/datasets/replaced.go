@@ -130,11 +130,22 @@ func (svc *Service) fetchHashes(ctx context.Context, files []*api.File) {
 	turns.SetLimit(proofTurns)
 	for _, f := range files {
 		turns.Go(func() error {
-			f.Hash = svc.presentHash(ctx, f, round)
+			if f.Hash = svc.presentHash(ctx, f, round); len(f.GetHash()) > 0 {
+				svc.noteLeftOut(f)
+			}
 			return nil
 		})
 	}
 	_ = turns.Wait()
+}
+
+// noteLeftOut marks the draining origins that have not listed a file. An addition may give it its hash without waiting for them.
+func (svc *Service) noteLeftOut(f *api.File) {
+	for _, n := range svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "") {
+		if n.GetDraining() && f.GetStamps()[n.GetName()] == 0 {
+			proto.Merge(f, &api.File{Stamps: map[string]uint64{n.GetName() + api.LeftOutSuffix: 1}})
+		}
+	}
 }
 
 // presentHash returns nil if an origin does not tell, and api.CopiesDiffer if the copies differ.

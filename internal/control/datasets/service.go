@@ -47,7 +47,8 @@ type Service struct {
 	origins  *http.Client
 	disputed sync.Map // by auditedCopy: each catalog.Dispute that this leader has found
 
-	missedRead  sync.Map // the origins that have been draining at a first read since the last round of HashAhead
+	missedRead  sync.Map // the origins that have been left out of a first read since the last round of HashAhead
+	doubtedAt   sync.Map // by origin: when it was last left out of one, or found to differ
 	withdrawing sync.Map // by user: a *rate.Limiter
 
 	rights turn.Lock // keeps a share from coming between a look at who owns or reads a name, and the command that rests on it

@@ -38,7 +38,8 @@ type strandedSearch struct {
 	staying, drained []*api.Node
 	anyDown          bool
 	abandon          func()
-	alike            *sync.Map // the ids of the files whose copies have been compared, in this search or those before it
+	began            time.Time
+	alike            *sync.Map // by grounds: the files whose copies have been compared, in this search or those before it
 	cleared          sync.Map  // the datasets in which nothing has been found
 
 	done    chan struct{}
@@ -71,7 +72,7 @@ func (s *Stranded) Lead(leading context.Context) {
 
 // Problem says why they cannot, or returns "".
 func (s *Stranded) Problem(ctx context.Context, nodes []*api.NodeState) string {
-	wanted := &strandedSearch{done: make(chan struct{}), alike: new(sync.Map)}
+	wanted := &strandedSearch{done: make(chan struct{}), alike: new(sync.Map), began: time.Now()}
 	var leaving []string
 	for _, n := range nodes {
 		switch node := n.GetNode(); {
@@ -100,6 +101,17 @@ func (s *Stranded) Problem(ctx context.Context, nodes []*api.NodeState) string {
 	return stillLooking + wanted.leaving
 }
 
+// doubt outdates the searches that have begun so far, if they are for the retirement of an origin. Its cause must be in the catalogue by now.
+func (svc *Service) doubt(origin string) { svc.doubtedAt.Store(origin, time.Now()) }
+
+// outdated reports whether a search may have judged a file on grounds that no longer hold.
+func (svc *Service) outdated(search *strandedSearch) bool {
+	return slices.ContainsFunc(search.drained, func(n *api.Node) bool {
+		at, doubted := svc.doubtedAt.Load(n.GetName())
+		return doubted && !at.(time.Time).Before(search.began)
+	})
+}
+
 // presentProblem brings a search that has ended up to date with the datasets that have been added since it began.
 func (s *Stranded) presentProblem(ctx context.Context, search *strandedSearch) string {
 	if search.problem != "" {
@@ -107,7 +119,7 @@ func (s *Stranded) presentProblem(ctx context.Context, search *strandedSearch) s
 	}
 	ctx, cancel := context.WithTimeout(ctx, strandedHold)
 	defer cancel()
-	if _, problem, err := s.Service.strandedOfDatasets(ctx, search); err == nil && ctx.Err() == nil {
+	if _, problem, err := s.Service.strandedOfDatasets(ctx, search); err == nil && ctx.Err() == nil && !s.Service.outdated(search) {
 		return problem
 	}
 	return stillLooking + search.leaving // the next search takes them in
@@ -339,7 +351,7 @@ func (svc *Service) awayFrom(ctx context.Context, drained []*api.Node, of string
 		vouched, failure := catalog.Vouched(r, f.GetId())
 		for _, n := range holders(drained, f) {
 			name := n.GetName()
-			if had := slices.Contains(past.Seen, name) || len(past.Seen) == 0 && !slices.Contains(past.Gone, name); had && vouched && !gone[copyAt{name, f.GetPath()}] {
+			if past.Expects(name) && vouched && !gone[copyAt{name, f.GetPath()}] {
 				problem = fmt.Sprintf("no origin shows %q of %s, which %s is to hand over. %s", f.GetPath(), of, name, content.ForgetAdvice(name, path.Dir(f.GetPath())))
 			}
 		}

@@ -118,7 +118,7 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 			_ = data.Close()
 		}
 	}
-	if err != nil {
+	if leftToTheRead := errors.Is(err, archive.ErrInvalid) && !errors.Is(err, errFolder); err != nil && !leftToTheRead { // a server may refuse to list a sound file
 		return nil, err
 	}
 	t.settle(p, listed)
@@ -216,15 +216,21 @@ func (p poll) dissent(hash content.Hash) string {
 	return ""
 }
 
+// A comparison is what the other copies have shown.
+type comparison struct {
+	poll
+	told *api.Comparison // by the origins, for the leader to judge whether they were all that it awaits
+}
+
 // startPoll has the other origins read their copies. Its result waits for them, and adds this archive's own if it has several.
 // With strict, it fails at once if one that must be heard is away, so that this copy is not read in vain.
-func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry, strict bool) (func() (poll, error), error) {
-	var hashes poll
+func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry, strict bool) (func() (comparison, error), error) {
+	var copies comparison
 	var err error
 	var asking sync.WaitGroup
 	first := make(chan error, 2)
 	asking.Go(func() {
-		hashes, err = t.askOrigins(ctx, p, file, strict, sync.OnceFunc(func() { first <- nil }))
+		copies, err = t.askOrigins(ctx, p, file, strict, sync.OnceFunc(func() { first <- nil }))
 		first <- err
 	})
 	if strict {
@@ -234,22 +240,23 @@ func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, l
 			return nil, err
 		}
 	}
-	return func() (poll, error) {
+	return func() (comparison, error) {
 		p.watchdog.Pause()
 		asking.Wait()
 		p.watchdog.Resume()
 		if err == nil {
-			maps.Copy(hashes, hashServers(ctx, p, listed, file))
+			maps.Copy(copies.poll, hashServers(ctx, p, listed, file))
 		}
-		return hashes, err
+		return copies, err
 	}, nil
 }
 
 // askOrigins calls begun once the others are reading. It does without one that is away or stays silent, unless with strict the leader awaits it.
-func (t *trees) askOrigins(ctx context.Context, p *preparation, file *api.File, strict bool, begun func()) (poll, error) {
-	hashes, d := poll{}, t.node.Directory()
+func (t *trees) askOrigins(ctx context.Context, p *preparation, file *api.File, strict bool, begun func()) (comparison, error) {
+	hashes, told, d := poll{}, map[string]*api.HashResponse{}, t.node.Directory()
+	copies := comparison{hashes, &api.Comparison{Answers: told}}
 	if !slices.ContainsFunc(d.Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return n.GetName() != t.node.Name }) {
-		return hashes, nil
+		return copies, nil // the leader refuses the hash if it knows better
 	}
 	req := &api.CompareRequest{File: file.GetId(), Round: rand.Text()}
 	for moved, failures := time.Now(), 0; ; {
@@ -257,13 +264,16 @@ func (t *trees) askOrigins(ctx context.Context, p *preparation, file *api.File, 
 		if err != nil {
 			failures++
 			if dial.Final(err) || time.Since(moved) > t.logPatience() || dial.Pause(ctx, failures, 250*time.Millisecond) != nil {
-				return nil, fmt.Errorf("compare the copies of %q: %w", file.GetPath(), err)
+				return copies, fmt.Errorf("compare the copies of %q: %w", file.GetPath(), err)
 			}
 			continue
 		}
 		pending := false
 		for origin, answer := range resp.GetAnswers() {
 			pending = pending || answer.GetPending()
+			if len(told[origin].GetHash()) == 0 {
+				told[origin] = answer
+			}
 			if answer.GetPending() && !answer.GetStalled() {
 				moved = time.Now()
 				p.steps.Add(1)
@@ -277,12 +287,12 @@ func (t *trees) askOrigins(ctx context.Context, p *preparation, file *api.File, 
 			if answer := resp.GetAnswers()[away[0]]; answer.GetUnproven() || answer.GetNoFolder() {
 				advice = content.ForgetAdvice(away[0], path.Dir(file.GetPath()))
 			}
-			return nil, t.trouble.note(fmt.Errorf("%q has no checksum, so its first read waits until its copy at %s can be compared. %s",
+			return copies, t.trouble.note(fmt.Errorf("%q has no checksum, so its first read waits until its copy at %s can be compared. %s",
 				file.GetPath(), strings.Join(away, " and "), advice))
 		}
 		begun()
 		if !pending || len(awaited) == 0 && time.Since(moved) > max(d.Lease()/4, 3*hashHold) {
-			return hashes, nil
+			return copies, nil
 		}
 	}
 }

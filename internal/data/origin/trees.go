@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -136,7 +137,7 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 	var earlier []uint32
 	var dissent string
 	for range mostHashings {
-		others := func() (poll, error) { return nil, nil }
+		others := func() (comparison, error) { return comparison{}, nil }
 		if unchecked {
 			if others, err = t.startPoll(ctx, p, file, listed, file.GetSize() > 0 && listed.Size == file.GetSize()); err != nil {
 				return nil, err
@@ -169,7 +170,7 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 		case file.GetPinned() && listed.Stamp != 0 && !t.current(file, listed): // the stamps would vouch for the bytes of another file
 			err = fmt.Errorf("%q changed while it was read", file.GetPath())
 		default:
-			fault, err = t.judge(p, file, listed, r.tree, r.adler32, repeated)
+			fault, err = t.judge(p, file, listed, r, copies.told, repeated)
 		}
 		good := err == nil && fault == "" && (believed || repeated)
 		r.copy.finish(good && r.copy != nil && t.current(file, listed))
@@ -251,10 +252,12 @@ func (t *trees) list(file *api.File) (archive.Entry, error) {
 	return listed, nil
 }
 
+var errFolder = fmt.Errorf("a folder %w", archive.ErrInvalid)
+
 func (t *trees) look(ctx context.Context, name string) (listed archive.Entry, err error) {
 	err = t.archive.List(ctx, name, func(e archive.Entry) error {
 		if e.Path != name || e.EmptyFolder {
-			return archive.ErrInvalid // a folder
+			return errFolder
 		}
 		listed = e
 		return nil
@@ -283,11 +286,12 @@ func refusal(err error) string {
 
 // judge says what is wrong with a replica, if anything. Only the log's hash counts:
 // the one in a request is not covered by the reader's capability.
-func (t *trees) judge(p *preparation, file *api.File, listed archive.Entry, tree *content.Tree, sum uint32, repeated bool) (fault string, err error) {
+func (t *trees) judge(p *preparation, file *api.File, listed archive.Entry, r reading, compared *api.Comparison, repeated bool) (fault string, err error) {
+	tree, sum := r.tree, r.adler32
 	if file.Adler32 != nil && sum != file.GetAdler32() {
 		return fmt.Sprintf("has adler32 %08x, and the catalogue says %08x", sum, file.GetAdler32()), nil
 	}
-	req := &api.SetHashRequest{File: file.GetId(), Hash: tree.Hash[:], Stamps: stamps(t.node.Name, listed)}
+	req := &api.SetHashRequest{File: file.GetId(), Hash: tree.Hash[:], Stamps: stamps(t.node.Name, listed), Compared: compared}
 	logged, err := ask(t, p, t.custody.SetHash, req)
 	if refusal(err) != "" {
 		agree, failure := t.namesAgree(p, file, listed, tree.Hash)
@@ -303,16 +307,31 @@ func (t *trees) judge(p *preparation, file *api.File, listed archive.Entry, tree
 	} else if err != nil {
 		return "", fmt.Errorf("log the hash of %q: %w", file.GetPath(), err)
 	}
-	if bytes.Equal(logged.GetHash(), tree.Hash[:]) {
+	if missed := logged.GetAwaited(); len(missed) > 0 {
+		return "", t.trouble.mention(fmt.Errorf("%q is to be read again, since its copy at %s must be compared too", file.GetPath(), strings.Join(missed, " and ")))
+	} else if bytes.Equal(logged.GetHash(), tree.Hash[:]) {
 		return "", nil
 	}
 	fault = fmt.Sprintf("has BLAKE3 hash %s, and had %x when it was first read", tree.Hash, logged.GetHash())
-	onlyCopy := slices.Equal(file.GetOrigins(), []string{t.node.Name}) || len(t.node.Directory().Servers(api.Role_ROLE_ORIGIN, "")) == 1
-	if !repeated || !onlyCopy {
+	if !repeated {
 		return fault, nil
+	} else if only, err := t.hasOnlyCopy(p, file); !only {
+		return fault, err
 	}
 	// Nothing is left that has the logged hash. With another stamp beside it, the next listing gets an entry of its own.
 	listed.Stamp = ^listed.Stamp
 	_, err = ask(t, p, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: logged.GetHash(), Stamps: stamps(t.node.Name, listed)})
 	return fault + " (to take it as it is now, add it to a dataset again)", err
+}
+
+func (t *trees) hasOnlyCopy(p *preparation, file *api.File) (bool, error) {
+	if slices.Equal(file.GetOrigins(), []string{t.node.Name}) {
+		return true, nil
+	}
+	p.watchdog.Pause()
+	defer p.watchdog.Resume()
+	ctx, cancel := context.WithTimeout(t.life, t.logPatience())
+	defer cancel()
+	d, err := t.node.FreshDirectory(ctx)
+	return err == nil && len(d.Servers(api.Role_ROLE_ORIGIN, "")) == 1, err
 }
