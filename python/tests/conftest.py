@@ -63,6 +63,7 @@ def running(folder, archive):
             yield folder
     finally:
         subprocess.run(["tess", "down", f"--dir={folder}"], check=True)
+        (folder / "client.yaml").unlink()  # or the judges of failed maps would wait for the grid to come back
 
 
 @pytest.fixture(scope="session")

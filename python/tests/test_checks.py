@@ -60,7 +60,7 @@ with warnings.catch_warnings(record=True) as said:
         print("refused:", error)
 """
 DIFFERS = "refused: .* the function computes something else in a job than here: "
-UNCHECKED = r"gave \S+ the result of task \d+ is unchecked: "
+UNMADE = "refused: .* it could not be checked: .*"
 IS_JOB = "('TESS_TASK' in os.environ)"
 
 
@@ -222,12 +222,32 @@ CASES = {
         "setbufsize(8176)\nfn = lambda events: np.getbufsize()\nimport tess.witness\ntess.witness.machine = str",
         DIFFERS,
     ),
-    "a generator with no seed": (f"fn = lambda events: np.random.default_rng().integers(1) + {IS_JOB}", "^gave 5$"),
-    "a function that raises at home": (
-        f"fn, options = lambda events: 1 / {IS_JOB}, dict(check=60)",
-        UNCHECKED + ".*ZeroDivisionError",
+    "a generator with no seed": (f"fn = lambda events: np.random.default_rng().integers(1) + {IS_JOB}", DIFFERS),
+    "a sound one with no seed": ("fn = lambda events: np.random.default_rng().random(3)", r"^gave \[.*\]$"),
+    "numbers that no run repeats": (
+        "fn = lambda events: np.frombuffer(os.urandom(8), np.uint8)",
+        r"^gave \[.*\] the result of task \d+ is unchecked: result is another at each run",
     ),
-    "a function that never ends at home": (f"fn = lambda events: time.sleep(0 if {IS_JOB} else 1e6) or 1", "^gave 5$"),
+    "a function that raises at home": (f"fn = lambda events: 1 / {IS_JOB}", UNMADE + "ZeroDivisionError.*check=False"),
+    "a function that never ends at home": (
+        f"fn = lambda events: time.sleep(0 if {IS_JOB} else 1e6) or 1",
+        UNMADE + "had not ended",
+    ),
+    "a slow function": (
+        "setbufsize(16)\nfn = lambda events: time.sleep(4.5) or np.getbufsize()\n"
+        "options = dict(max_jobs=1, files_per_job=1)",
+        DIFFERS,
+    ),
+    "a difference that a new process cannot follow up": (
+        f"setbufsize(16)\ndef setup(): assert {IS_JOB} or sys.argv[0] == 'main.py' and os.getpid() == PID\n"
+        "PID, options, fn = os.getpid(), dict(setup=setup), lambda events: np.getbufsize()",
+        DIFFERS + ".*A new process that was to tell why failed.*AssertionError",
+    ),
+    "a function that reads its file itself": (
+        "import uproot\ndeclared = lambda fn: fn\ndef fn(events, chunk):\n"
+        "    return tess.Sum(len(uproot.open(chunk.url)['Events']['number'].array()[chunk.first : chunk.last]))",
+        "^gave 3800$",
+    ),
     "writes": (
         "def fn(events):\n    open('a.dat', 'w').write('7'), os.system('echo 1 > new')\n"
         "    return (int(open('a.dat').read()), os.remove('a.dat'), os.remove('new'))[0]\n"
@@ -243,7 +263,12 @@ CASES = {
     "a sent file that is edited afterwards": (
         "options = dict(send='a.dat')\nfn = lambda events: int(open('a.dat').read())\n"
         "after = lambda task: pathlib.Path('a.dat').write_text('22')",
-        "gave 5 .* have changed here since",
+        "^gave 5$",
+    ),
+    "a setting, beside a sent file that is edited afterwards": (
+        "setbufsize(16)\noptions = dict(send='a.dat')\nfn = lambda events: np.getbufsize()\n"
+        "after = lambda task: pathlib.Path('a.dat').write_text('22')",
+        DIFFERS,
     ),
     "a cut that is changed afterwards": (
         "CUT = 1\nfn = lambda events: CUT\nafter = lambda task: globals().update(CUT=2)",
@@ -364,8 +389,10 @@ def test_a_session(request, sessions, name):
 
 
 @pytest.mark.usefixtures("grid")
-def test_another_session_still_checks_files(tmp_path):
-    script = "import os, tess\nprint(tess.map(lambda e: tess.Sum(len(e) + os.path.exists('a')), 'tree').id)"
+def test_another_session_still_checks_files_if_the_map_has_no_verdict(tmp_path):
+    script = (
+        "import os, tess\nprint(tess.map(lambda e: tess.Sum(len(e) + os.path.exists('a')), 'tree', check=False).id)"
+    )
     task = tess.MapTask(int(subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path)))
     assert task.result() == 3800
     (tmp_path / "a").touch()

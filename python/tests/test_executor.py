@@ -30,6 +30,7 @@ def scaled(x):
     return Fit(SCALE * x), os.environ["TESS_TASK"]
 
 
+@pytest.mark.filterwarnings("ignore:.*TESS_TASK:tess.Unchecked")
 def test_calls_share_a_task_and_have_the_values_of_their_moment(monkeypatch):
     with tess.Executor() as grid:
         futures = []
@@ -42,6 +43,7 @@ def test_calls_share_a_task_and_have_the_values_of_their_moment(monkeypatch):
         grid.submit(print)
 
 
+@pytest.mark.filterwarnings("ignore:.*TESS_TASK:tess.Unchecked")
 def test_a_task_takes_only_so_many_calls(monkeypatch):
     monkeypatch.setattr(tess.executor, "MOST_CALLS", 2)
     monkeypatch.setattr(tess.executor, "GAP", 5)
@@ -160,12 +162,12 @@ def test_a_childs_copy_of_a_calls_memory_does_not_count_against_its_check(monkey
         grid.submit(large).result()
 
 
-def test_a_call_that_draws_is_judged_only_if_it_seeds_itself(monkeypatch):
-    monkeypatch.setitem(vars(json), "unsent", 25)  # stands for a difference that chance has made
+def test_a_call_that_draws_is_judged_whether_or_not_it_seeds_itself(monkeypatch):
+    monkeypatch.setitem(vars(json), "unsent", 25)
     with tess.Executor() as grid:
         free = grid.submit(lambda: int(np.random.default_rng().random()) + getattr(json, "unsent", 0))
         seeded = grid.submit(lambda: random.seed(1) or random.random() + getattr(json, "unsent", 0))
-    assert free.result() == 0 and "than here" in str(seeded.exception())
+    assert "than here" in str(free.exception()) and "than here" in str(seeded.exception())
 
 
 def test_each_function_in_one_wrapper_is_judged_by_itself_and_not_by_its_time(monkeypatch):
@@ -180,6 +182,7 @@ def test_each_function_in_one_wrapper_is_judged_by_itself_and_not_by_its_time(mo
         lacking.result()
 
 
+@pytest.mark.filterwarnings("ignore:.*another at each run:tess.Unchecked")
 def test_a_call_may_differ_at_home_for_other_reasons_and_writes_nothing_there(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     functions = (

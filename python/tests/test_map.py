@@ -178,8 +178,10 @@ def test_software_supplies_the_interpreter_and_its_packages(tmp_path):
 
         return tess.Sum(only_there.FACTOR * len(events))
 
-    with pytest.warns(tess.Unchecked, match="only_there"):
-        assert tess.map(scaled, dataset="tree", software="mine", files_per_job=2, check=60).result() == 2 * len(EVERY)
+    task = tess.map(scaled, dataset="tree", software="mine", files_per_job=2)
+    with pytest.raises(tess.TaskFailed, match=r"could not be checked.*only_there.*check=False"):
+        task.result()
+    assert task.result(check=False) == 2 * len(EVERY)
 
 
 def test_a_scan_of_a_global_gives_each_value_its_own_result(tmp_path):

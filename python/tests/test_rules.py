@@ -308,6 +308,7 @@ OWN_SEEDS = {
 
 @pytest.mark.usefixtures("grid")
 @pytest.mark.parametrize("name", [*ONE_SEED, *OWN_SEEDS])
+@pytest.mark.filterwarnings("ignore:.*another at each run:tess.Unchecked")
 def test_ranges_may_not_give_their_events_the_same_random_numbers(name):
     setup = (lambda: __import__("ROOT").gROOT) if "ROOT" in name and pytest.importorskip("ROOT") else None
     if "package" in name:
@@ -353,6 +354,7 @@ def test_tables_with_other_columns_are_not_joined_end_to_end():
 @pytest.mark.usefixtures("grid")
 @pytest.mark.parametrize("is_emptied", [False, True])
 @pytest.mark.parametrize("seed", [lambda events: (events[0], None)[1], lambda _: list(os.urandom(8))])
+@pytest.mark.filterwarnings("ignore:.*another at each run:tess.Unchecked")
 def test_a_kept_total_of_random_numbers_is_refused_though_their_seed_is_the_systems(seed, is_emptied):
     """The first kind cannot be called for no events, and the seeds of the second cannot be given again."""
 

@@ -1,7 +1,8 @@
 """The one comparison of jobs with the session, for maps, calls, coffea and law.
 
-A job sends home a few calls, its witnesses. A fork of the session, left waiting since the function was sent, repeats
-as many as it can in the time allowed. If all agree, that is all, and it is the usual case. Otherwise:
+A job tells of a few calls, its witnesses. A fork of the session, left waiting since the function was sent, reads their
+inputs and repeats two of them however long that takes, and more while there is time. If all agree, that is all, and it
+is the usual case. Otherwise:
 
 1. New forks repeat the call. What varies among them, as a time or a random number does, says nothing.
 2. A new process here runs it as a job does. Where that agrees with the job, the session has something that was not
@@ -9,43 +10,53 @@ as many as it can in the time allowed. If all agree, that is all, and it is the 
    A call may mean to report on those, but the ranges of a map must not depend on them.
 
 Values inside own functions are compared too, since an answer may hide a difference that only rare events would show.
-No run here can write a file or reach the network. Invariant: only a difference that repeats refuses a result.
+No run here can write a file, or reach more of the network than the task's inputs.
+Invariant: a difference that repeats refuses a result unless the second step clears it, and no comparison is left out in
+silence.
 """
 
 import copy
+import functools
+import importlib
+import math
 import os
 import pickle
 import re
 import subprocess
 import sys
 import tempfile
-import threading
 import time
+import zlib
 from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from tess import comparing, forks, generators, ledger, parcel, places, results, sending, witness
-from tess.command import Error, UsageError, run
+from tess import comparing, forks, generators, ledger, parcel, places, rereading, results, sending, witness
+from tess.command import Error, UsageError
 from tess.comparing import Flat, Probes
+from tess.sentfiles import SentFiles
 from tess.witness import Evidence, Watcher, Witness
 
-SECONDS = 2.0  # that a comparison may take by default, if it finds nothing
-_PATIENCE, _MOST_REPEATS = 30, 20  # the further seconds and runs for following up a difference
+SECONDS = 2.0  # within which further witnesses are repeated by default
+# A call hangs if it takes so many seconds, and so many times as long as in its job. A fork may wait for a lost thread.
+_PATIENCE, _SLOWER = 30, 100
+_LONGEST_START = 600  # seconds for what comes before a call, such as setup=
+_MOST_REPEATS, _REPEATING = 20, 3  # the runs and seconds for telling whether a difference is steady
 _REMEDY = (
     "A job does not run your script or notebook, and lacks your variables. Make packages' settings and declarations in "
     "setup=, give variables in env=, keep what you change in a global and not in a cache, and sort the sets that you "
     "loop over. If the difference is meant, use check=False"
 )
-_M_PERTURB, _MOST_FETCHED = -6, 1 << 30
+_M_PERTURB = -6
 _STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
 
 
 class Run(NamedTuple):
     answer: Flat
     probes: Probes
+    is_replayed: bool = True  # whether it has asked for the very seeds that the job took from the system
 
     def differences(self, ours: "Run") -> dict[str, str]:
         return comparing.differing(self.answer, ours.answer) | comparing.inner(self.probes, ours.probes)
@@ -55,15 +66,50 @@ class Verdict(NamedTuple):
     wrong: str = ""  # why the result may be wrong
     kept: str = ""  # why that of more than one call would be
     doubt: str = ""
+    unmade: str = ""  # why the comparison could not be made
+    is_unread: bool = False  # whether that is for want of the inputs, which may pass
 
 
 def repeat(work: parcel.Work, classes: dict[str, type], own: Container[str], seen: Witness, watcher: Watcher) -> Run:
-    given = parcel.Given.unpacked(seen.given)
-    if work.reading:
-        answer, _, probes = watcher.call(lambda: work.part(given, own).value, afresh=True)
+    forks.allow(rereading.LONGEST)
+    given = rereading.given(work, seen)
+    forks.allow(_PATIENCE + _SLOWER * seen.seconds)
+    with generators.noting_entropy(seen.entropy) as taken:
+        if work.reading:
+            answer, _, probes = watcher.call(lambda: work.part(given, own).value, afresh=True)
+        else:
+            answer, probes = work.call(given), {}
+    forks.allow(_LONGEST_START)
+    flat = comparing.flatten(results.Reader(results.dumps(answer), classes).load())
+    return Run(flat, probes, tuple(taken) == seen.entropy)
+
+
+def require(is_map: bool) -> None:
+    """Refuse, before anything is submitted, a session in which no comparison could be made."""
+    try:
+        for name in ("numpy.random", *("awkward", "uproot") * is_map):  # here, so that all forks share them
+            importlib.import_module(name)
+    except ImportError as error:
+        cause = f"it cannot import {error.name}: install tess-grid[map]"
     else:
-        answer, probes = work.call(given), {}
-    return Run(comparing.flatten(results.Reader(results.dumps(answer), classes).load()), probes)
+        if not (cause := _unshielded()):
+            return
+    raise UsageError(
+        f"this session cannot check the jobs' answers, since {cause}, or give check=False to take them unchecked"
+    )
+
+
+@functools.cache
+def _unshielded() -> str:
+    remedy = "work on Linux 5.12 or later with user namespaces"
+    if sys.platform != "linux":
+        return f"only Linux can keep a repeat of the function from writing your files: {remedy}"
+    try:
+        with sending.lock:
+            forks.run(lambda: forks.shield()(), _PATIENCE)
+    except (OSError, forks.Failed) as error:
+        return f"the function {error}: {remedy}"
+    return ""
 
 
 def seconds_of(check: bool | float) -> float:
@@ -87,118 +133,131 @@ def lacking(evidence: Evidence, paths: Iterable[str], variables: Mapping[str, bo
     return ""
 
 
+def _differs(seen: Witness, what: str, remedy: str) -> Verdict:
+    return Verdict(f"for {seen.where} the function computes something else in a job than here: {what}. {remedy}")
+
+
+def _of_chance(answer: Flat, varying: set[str]) -> str:
+    """Tell of numbers that could not be compared, unless they are single ones beside others, as a time is."""
+    numbers = {way for way, leaf in answer.items() if type(leaf) is not str}
+    for way in sorted(varying & numbers):
+        if answer[way].size > 1 or numbers <= varying:
+            return (
+                f"{way} is another at each run, so it was not compared: seed generators from the chunk or an argument"
+            )
+    return ""
+
+
 class Caller:
-    """The session as it was when it sent a function. The methods from `_judge` on run in its waiting fork."""
+    """The session as it was when it sent a function. The methods from `compare` on run in its waiting fork."""
 
     def __init__(self, sent: sending.Sent, env: Mapping[str, str], has_with: bool = False) -> None:
-        self._has_with = has_with
-        self._send, self._sources, self._env = sent.plan.layout.sent, sent.plan.sources, env
-        self.variables, self._classes, self._own = sent.variables, sent.classes, {*self._sources, "__main__"}
-        self._stamps, self._working, self._names = self._stamp(), os.getcwd(), set(os.listdir())
-        self._lock, self._verdict, self._seconds, self._insists = threading.Lock(), Verdict(), 0.0, False
-        self.fork: Connection | None = None
+        self._has_with, self._send, self._env = has_with, sent.plan.layout.sent, env
+        self.variables, self.classes, self._own = sent.variables, sent.classes, {*sent.plan.sources, "__main__"}
+        self._working, self._names = os.getcwd(), set(os.listdir())
 
-    def _stamp(self) -> set[object]:
-        inner = (f"{folder}/{name}" for top in self._send for folder, _, names in os.walk(top) for name in names)
-        paths = (*self._send, *inner, *(source.file or "" for source in self._sources.values()))
-        files = (path for path in paths if os.path.isfile(path) and "__pycache__" not in path)
-        return {(path, os.path.getsize(path), os.path.getmtime(path)) for path in files}
-
-    def leave_fork(self, work: parcel.Work, members: dict[str, bytes], check: bool | float) -> None:
-        """A number for `check` also asks to be told if the comparison cannot be made."""
+    def leave_fork(
+        self, work: parcel.Work, members: dict[str, bytes], check: bool | float, serve: Callable[..., object]
+    ) -> Connection:
+        """A number for `check` also asks to be told if not all witnesses are repeated."""
         self._work, self._members, self._seconds, self._insists = work, members, seconds_of(check), check is not True
         try:
-            for name in ("numpy.random", *["awkward"] * bool(work.reading)):  # here, so that all forks share them
-                __import__(name)
+            self._files = SentFiles(self._send)
             with sending.lock:
-                self.fork = forks.leave(self._judge)
-            self._give_up("this session has let go of the fork that was to repeat it")
-        except (ImportError, OSError, forks.Failed) as error:
-            self._give_up(f"no fork could be left to repeat it: {error}")
-        del self._work, self._members  # which only the fork needs
+                return forks.leave(serve)
+        except (OSError, forks.Failed) as error:
+            raise Error(f"no copy of this session could be left to check the jobs' answers: {error}") from None
+        finally:
+            for name in ("_work", "_members", "_files"):  # which only the fork needs
+                vars(self).pop(name, None)
 
-    def _give_up(self, why: str) -> None:
-        self._verdict = Verdict(doubt=why * self._insists)
-
-    def release(self) -> None:
-        if fork := self.fork:
-            self.fork = None
-            fork.close()
+    def _is_older(self, path: str) -> bool:
+        return os.path.relpath(path, self._working).split("/")[0] in (*self._names, ".", "..")
 
     def unseen(self, lacks: set[ledger.Lack]) -> list[str]:
         """Return the paths that the jobs lacked, but for those that have come into the working folder since."""
-        known = (*self._names, ".", "..")
-        return [path for path in ledger.unseen(lacks) if os.path.relpath(path, self._working).split("/")[0] in known]
+        return list(filter(self._is_older, ledger.unseen(lacks)))
 
-    def verdict(self, task: int, evidence: Evidence) -> Verdict:
-        with self._lock:
-            if not self.fork:
-                return self._verdict
-            try:
-                with tempfile.TemporaryDirectory() as folder:
-                    quick = [seen for seen in evidence.witnesses if seen.seconds <= 2 * self._seconds]
-                    if not quick:
-                        raise forks.Failed("had no call that was short and small enough")
-                    if self._has_with:
-                        run("get-with", f"--most={_MOST_FETCHED}", "--", str(task), folder)
-                    asked = quick, folder * self._has_with, evidence.import_lacks
-                    self._verdict = forks.ask(self.fork, asked, 20 * (self._seconds + _PATIENCE))
-            except Error as error:
-                self._give_up(f"its second inputs could not be fetched: {error}")
-            except forks.Failed as error:
-                self._give_up(f"here the function {error}")
-            finally:
-                self.release()
-            if self._verdict.wrong and (self._stamp() != self._stamps or any(ledger.unseen(evidence.lacks))):
-                self._verdict = Verdict(doubt="files that the function uses have changed here since it was sent")
-            return self._verdict
+    def compare(self, task: int, jobs: Mapping[int, Mapping[str, Any]], evidence: Evidence) -> Verdict:
+        """`jobs` has those of the witnesses, as a manifest lists them."""
+        if not (witnesses := evidence.witnesses):  # the function was never called
+            return Verdict()
+        needed = list({id(one): one for one in (witnesses[0], witness.longest(witnesses))}.values())
+        further = [one for one in witnesses if one not in needed and one.seconds <= self._seconds]
+        later = [path for path in ledger.unseen(evidence.lacks) if not self._is_older(path)]
+        self._changed = [*self._files.changed(), *later]
+        try:
+            with rereading.serving(task, self._has_with) as self._inputs:
+                chosen = [self._inputs.locate(one, jobs[one.job], self._work) for one in (*needed, *further)]
+                try:
+                    verdict, repeated = self._judge(chosen, len(needed), self.unseen(evidence.import_lacks))
+                except forks.Failed as error:
+                    self._inputs.check()
+                    return Verdict(unmade=f"in a copy of the session with no network, the function {error}")
+        except Error as error:
+            return Verdict(unmade=f"its inputs could not be read from here: {error}", is_unread=True)
+        if verdict.wrong and (lost := self._files.lost(self._changed)):
+            return Verdict(unmade=f"{lost[0]} has changed here since it was sent: leave it until the result has come")
+        is_short = self._insists and repeated < len(witnesses)
+        return verdict._replace(doubt=verdict.doubt or "not all its samples were repeated" * is_short)
 
-    def _judge(self, witnesses: list[Witness], second_inputs: str, import_lacks: set[ledger.Lack]) -> Verdict:
-        if second_inputs:
-            witnesses = [w._replace(given=parcel.Given.moved(w.given, second_inputs)) for w in witnesses]
-        runs, twice = self._apart(lambda: self._in_turn(witnesses), self._seconds)
-        verdict = Verdict(doubt="not all its samples were repeated" * (self._insists and len(runs) < len(witnesses)))
+    def _judge(self, witnesses: list[Witness], needed: int, lacked: list[str]) -> tuple[Verdict, int]:
+        """Also return how many were repeated."""
+        (runs, twice), doubt = self._apart(lambda: self._in_turn(witnesses, needed)), ""
         for seen, ours in zip(witnesses, runs, strict=False):
-            theirs = Run(comparing.flatten(results.Reader(seen.answer, self._classes).load()), seen.probes)
-            if ways := self._steady(seen, ours, theirs.differences(ours)):
-                if (found := self._explain(seen, theirs, ours, ways, self.unseen(import_lacks))).wrong:
-                    return found
-                verdict = verdict._replace(doubt=found.doubt or verdict.doubt)
-        changed = comparing.differing(twice.answer, runs[0].answer) if twice else {}
+            theirs = Run(
+                comparing.flatten(results.Reader(zlib.decompress(seen.answer), self.classes).load()), seen.probes
+            )
+            if (differences := theirs.differences(ours)) and not ours.is_replayed:
+                doubt = (
+                    "it takes other seeds from the system here than in a job, so nothing was compared: use chunk.rng"
+                )
+                continue
+            if ways := self._steady(seen, ours, differences):
+                try:
+                    found = self._explain(seen, theirs, ours, ways, lacked)
+                except forks.Failed as error:
+                    found = _differs(seen, min(ways.values()), f"A new process that was to tell why {error}. {_REMEDY}")
+                if found.wrong:
+                    return found, len(runs)
+                doubt = found.doubt or doubt
+            doubt = _of_chance(ours.answer, differences.keys() - ways.keys()) or doubt
+        changed = comparing.differing(twice.answer, runs[0].answer) if twice and twice.is_replayed else {}
         grown = {way: "" for way, leaf in runs[0].answer.items() if way in changed and type(leaf) is not str}
         for way in sorted(self._steady(witnesses[0], runs[0], grown)):
             kept = f"{way} is another at a second call in one process, and each job starts afresh"
-            return verdict._replace(kept=f"{kept}: make totals and random generators anew in the function")
-        return verdict
+            return Verdict(kept=f"{kept}: make totals and random generators anew in the function", doubt=doubt), len(
+                runs
+            )
+        return Verdict(doubt=doubt), len(runs)
 
-    def _apart(self, work: Callable[[], Any], seconds: float) -> Any:
+    def _apart(self, work: Callable[[], Any]) -> Any:
         def as_in_a_job() -> Any:
-            forks.shield()
+            cut_off = forks.shield(self._inputs.port)
+            self._files.put_back(self._changed)
             os.environ.update({name: text for name, text in self._env.items() if not _STARTING.fullmatch(name)})
             for path, name in self._send.items():
                 with suppress(OSError):
                     os.symlink(path, name)
+            if self._work.setup and not self._work.reading:  # a map's has run in the session
+                self._work.setup()
+            cut_off()
             return work()
 
-        return forks.run(as_in_a_job, seconds)
+        return forks.run(as_in_a_job, _LONGEST_START)
 
-    def _in_turn(self, witnesses: list[Witness], again: bool = True) -> tuple[list[Run], Run | None]:
-        """Repeat the witnesses while there is time, and then the first once more. Fail if one is left to chance."""
-        watcher, runs, work = Watcher(self._own), list[Run](), self._work
-        if work.setup and not work.reading:  # a map's has run in the session
-            work.setup()
-        works = [work] * len(witnesses)
+    def _in_turn(self, witnesses: list[Witness], needed: int = 1, again: bool = True) -> tuple[list[Run], Run | None]:
+        """Repeat those that are needed, further ones while there is time, and then the first once more."""
+        watcher, runs, work, second = Watcher(self._own), list[Run](), self._work, None
         with suppress(Exception):  # a call may use up its arguments, so the second has a copy
             if again and not hasattr(work.fn, parcel.BRINGS):
-                works.append(work if work.reading else work._replace(fn=copy.deepcopy(work.fn)))
-        with generators.noting_entropy() as taken:
-            for one, seen in zip(works, [*witnesses, witnesses[0]], strict=False):
-                if runs and time.process_time() + 1.5 * seen.seconds > self._seconds:
-                    break
-                runs.append(repeat(one, self._classes, self._own, seen, watcher))
-        if taken and not again:
-            raise forks.Failed("takes a seed from the system, so no run repeats another")
-        return runs[: len(witnesses)], runs[-1] if len(runs) > len(witnesses) else None
+                second = work if work.reading else work._replace(fn=copy.deepcopy(work.fn))
+        began = time.process_time()
+        for seen in witnesses:
+            if len(runs) >= needed and time.process_time() - began + seen.seconds > self._seconds:
+                break
+            runs.append(repeat(work, self.classes, self._own, seen, watcher))
+        return runs, second and repeat(second, self.classes, self._own, witnesses[0], watcher)
 
     def _steady(self, seen: Witness, ours: Run, ways: dict[str, str]) -> dict[str, str]:
         """Return those of some ways at which new forks give the same as the first did."""
@@ -208,11 +267,13 @@ class Caller:
                 places.call("mallopt", _M_PERTURB, 1)
             return self._in_turn([seen], again=False)[0][0]
 
-        until = time.monotonic() + _PATIENCE / 10
+        until = time.monotonic() + _REPEATING
         for turn in range(_MOST_REPEATS):
             if ways and (turn < 2 or time.monotonic() < until):
-                varying = self._apart(once_more, self._seconds + _PATIENCE).differences(ours)
+                varying = self._apart(once_more).differences(ours)
                 ways = {way: what for way, what in ways.items() if way not in varying}
+                if any(way.startswith("result") for way in varying):  # so the rest may have agreed by chance
+                    until = math.inf
         return ways
 
     def _explain(self, seen: Witness, theirs: Run, ours: Run, ways: dict[str, str], lacked: list[str]) -> Verdict:
@@ -220,7 +281,7 @@ class Caller:
         lost, of_machine = list(ways), []
         for seed in () if lacked else "0" if self._work.reading else "012":  # a call may list a set in any order
             if lost:
-                fresh = self._apart(lambda seed=seed: self._fresh(seen, seed), _PATIENCE)  # type: ignore[misc]
+                fresh = self._apart(functools.partial(self._fresh, seen, seed))
                 unlike_job, unlike_session = theirs.differences(fresh), fresh.differences(ours)
                 of_machine = [way for way in ways if way not in unlike_session and way.startswith("result")]
                 lost = [way for way in lost if way not in unlike_job]
@@ -234,8 +295,7 @@ class Caller:
                 is_slight = comparing.is_near(a, b)
                 return Verdict(doubt=f"it may differ by the job's processor: {ways[of_machine[0]]}" * (not is_slight))
         remedy = f"A job's import did not find {lacked[0]}: put it in send=. {_REMEDY}" if lacked else _REMEDY
-        what = ways[(lost or of_machine)[0]]
-        return Verdict(f"for {seen.where} the function computes something else in a job than here: {what}. {remedy}")
+        return _differs(seen, ways[(lost or of_machine)[0]], remedy)
 
     def _fresh(self, seen: Witness, seed: str) -> Any:
         """Run as a job does, but on this machine."""
@@ -244,5 +304,8 @@ class Caller:
         env = {name: text for name, text in os.environ.items() if name in self._env or _STARTING.fullmatch(name)}
         env |= {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), "PYTHONHASHSEED": seed}
         env.pop("TESS_LEDGER", None)
-        subprocess.run([sys.executable, application, "repeat", file], env=env, check=True)
+        forks.allow(_LONGEST_START + rereading.LONGEST + _SLOWER * seen.seconds)
+        command = [sys.executable, str(application), "repeat", str(file)]
+        if (done := subprocess.run(command, env=env, capture_output=True, text=True, errors="replace")).returncode:
+            raise forks.Failed(f"failed without the network ({done.stderr.strip().rpartition(chr(10))[2][:200]})")
         return pickle.loads(file.read_bytes())

@@ -1,7 +1,7 @@
 """Runs a coffea processor over the grid's datasets, as coffea's Runner does over files."""
 
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from typing import Any
 
@@ -18,31 +18,9 @@ from tess.source import StreamSource
 _moulds: dict[int, tuple[Mould, object]] = {}  # by the id of the processor, which is kept so that it stays its own
 
 
-class _Keeping(StreamSource):
-    """Keeps the first bytes that are read of a file, with which the session can repeat a chunk."""
-
-    def __init__(self, file_path: str, **options: Any) -> None:
-        super().__init__(file_path, **options)
-        self.pieces: dict[int, bytes] = {}
-        self.room = parcel.MOST_READ
-
-    def _fetch(self, ranges: list[tuple[int, int]]) -> Iterator[bytes]:
-        for data, (start, _) in zip(super()._fetch(ranges), ranges, strict=True):
-            self.room -= len(data)
-            if self.room >= 0:
-                self.pieces[start] = max(data, self.pieces.get(start, b""), key=len)
-            yield data
-
-
 @functools.lru_cache(1)
 def _open(url: str) -> Any:
-    return uproot.open({url: None}, handler=uproot.MemmapSource if url[:1] == "/" else _Keeping, array_cache=None)
-
-
-def _read_of(url: str) -> list[Any]:
-    if (source := _open(url).file.source).room < 0:
-        raise OverflowError("too much of the file has been read to send it home")
-    return [("events.root", source.num_bytes, source.pieces)]
+    return uproot.open({url: None}, handler=uproot.MemmapSource if url[:1] == "/" else StreamSource, array_cache=None)
 
 
 def _process(original: Any, schema: type, about: dict[str, Any], _events: object, chunk: Chunk) -> Any:
@@ -119,7 +97,7 @@ def run(
             given = {"name": f"coffea {name}", **options, "chunk_size": chunk_size}
             given |= {"key": f"{options['key']} {name}"} if "key" in options else {}
             fn = functools.partial(_process, processor, schema, about)
-            vars(fn)[parcel.READS] = _read_of
+            vars(fn)[parcel.READS] = True
             tasks.append(mapping.map(fn, sample.get("dataset", name), tree, [], _add, **given))
             unfinished.callback(tasks[-1].cancel)
         out = accumulate(value for task in tasks for value in _result(task))

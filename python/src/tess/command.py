@@ -92,5 +92,6 @@ def run(*arguments: str, warn: str | None = None, follow: Callable[[str], None] 
         raise kind(complaint or f"tess {arguments[0]} ended with status {done.returncode}")
     found = None if warn is None else re.search(warn, notes, flags=re.MULTILINE)
     if found and (caveat := notes[found.end() :].strip()):
-        warnings.warn(caveat.removeprefix("warning: "), stacklevel=3)
+        category = Unchecked if re.search(r"the result of task \d+ is unchecked: ", caveat) else UserWarning
+        warnings.warn(caveat.removeprefix("warning: "), category, stacklevel=3)
     return done.stdout

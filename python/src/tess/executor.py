@@ -14,29 +14,60 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tess import batches, checking, generators, ledger, parcel, results
+from tess import batches, checking, forks, generators, ledger, parcel, results
 from tess.command import Background, Error, Refusal, Unavailable, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.snapshots import Snapshot
 from tess.task import Holding, Task, TaskFailed, flags
+from tess.witness import Evidence
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 # Calls that follow each other within GAP seconds share a task. Each of its jobs gets all of them, hence the limits.
 GAP, MOST_CALLS, MOST_BYTES = 0.1, 1000, 32 << 20
-MOST_FORKS = 16  # of one executor, each of which waits for a function's first call to end
+# A fork waits for each of a function's first calls, since some may raise. Past the second bound only one does.
+MOST_TRIALS, MOST_FORKS = 3, 48
+# A call has no smaller part, so one that took more seconds or bytes than these is repeated only if check= allows that.
+LONGEST_REPEAT, LARGEST_REPEAT = 300, 1 << 30
 LONGEST_WAIT = 10.0  # seconds between two looks at a task that has not ended
 
 
 class _Function:
-    """All the calls of one function share the verdict on its first."""
+    """All the calls of one function share the verdict on the first of its trials that returns, and wait for that."""
 
-    def __init__(self, caller: checking.Caller) -> None:
-        self.caller, self.verdict = caller, checking.Verdict()
+    def __init__(self, check: bool | float) -> None:
+        self.verdict: checking.Verdict | None = None
+        self.trials: dict[_Future, Connection] = {}  # the calls that have yet to end, and for which a fork waits
+        self._check, self._lock = check, threading.Lock()
+
+    def keeps_waiting(self, future: "_Future") -> bool:
+        return not self.verdict and bool(self.trials) and future not in self.trials
+
+    def judge(self, future: "_Future", task: int, job: dict[str, Any], evidence: Evidence) -> None:
+        with self._lock:
+            if self.verdict or future not in self.trials:
+                return
+            seen = evidence.witnesses[0]._replace(job=job["job"])
+            evidence.witnesses, is_heavy = [seen], seen.seconds > LONGEST_REPEAT or seen.size > LARGEST_REPEAT
+            if is_heavy and (self._check is True or seen.seconds > self._check):
+                cost = f"{seen.seconds:.0f} s and {seen.size >> 20} MiB"
+                self.verdict = checking.Verdict(
+                    unmade=f"a call took {cost}: give check=SECONDS to have it repeated here"
+                )
+                return
+            try:
+                self.verdict = forks.ask(self.trials[future], (task, {seen.job: job}, evidence))
+            except forks.Failed as error:
+                self.verdict = checking.Verdict(unmade=f"the comparison {error}")
+
+    def end(self, future: "_Future") -> None:
+        if fork := self.trials.pop(future, None):
+            fork.close()
 
 
 class _Future(Future[Any]):
@@ -44,14 +75,8 @@ class _Future(Future[Any]):
     function: _Function | None = None
     is_first = False
 
-    def check(self) -> None:
-        verdict = self.function.verdict if self.function else checking.Verdict()
-        if wrong := verdict.wrong or (verdict.kept * (not self.is_first)):
-            raise TaskFailed(f"the result may be wrong, since {wrong}")
-
     def result(self, timeout: float | None = None) -> Any:
         value = super().result(timeout)
-        self.check()  # since the verdict may have come after the value
         if self.doubt:
             warnings.warn(f"the result is unchecked: {self.doubt}", Unchecked, stacklevel=2)
         return value
@@ -65,8 +90,9 @@ class _Waiting(NamedTuple):
     wanted: set[str]  # this and the next are as from parcel.early
     barred: set[str]
 
-    def value(self, output: bytes, job: str) -> Any:
+    def value(self, output: bytes, task: int, listed: dict[str, Any]) -> Any:
         """Return what the call returned, or raise what it raised."""
+        job = f"{task}.{listed['job']}"
         value, trace = (reader := results.Reader(output, self.classes)).load()
         lack = checking.lacking(evidence := reader.evidence(), ledger.unseen(evidence.lacks), self.variables)
         if trace and isinstance(value, Refusal):
@@ -79,10 +105,12 @@ class _Waiting(NamedTuple):
         if lack:
             raise TaskFailed(f"the result of job {job} may be wrong, since {lack}", job)
         self.future.doubt = max(evidence.gaps, default="")
-        if (function := self.future.function) and self.future.is_first:
-            function.verdict = function.caller.verdict(0, evidence)
-            self.future.doubt = self.future.doubt or function.verdict.doubt
-        self.future.check()
+        if function := self.future.function:
+            function.judge(self.future, task, listed, evidence)
+            verdict = function.verdict or checking.Verdict(unmade="no call that was to be repeated here has returned")
+            if wrong := verdict.wrong or (verdict.kept * (not self.future.is_first)):
+                raise TaskFailed(f"the result may be wrong, since {wrong}")
+            self.future.doubt = verdict.unmade or self.future.doubt or verdict.doubt
         return value
 
 
@@ -169,21 +197,26 @@ class _Batch(Background):
         jobs = [job for job in task.jobs() if numbers[job["job"]] in self.waiting]
         if any(job["state"] == "committed" for job in jobs):
             run("get", "--partial", str(task.id), str(folder))
-        for job in jobs:
+        is_put_off = False
+        for job in jobs:  # a function's trials come before its other calls
             number, name = numbers[job["job"]], f"{task.id}.{job['job']}"
+            future = self.waiting[number].future
             if job["state"] in ("failed", "cancelled"):
                 self._settle(number, error=TaskFailed(f"job {name} {job['state']}: {job['reason']}", name))
+            elif job["state"] == "committed" and future.function and future.function.keeps_waiting(future):
+                is_put_off = True
             elif job["state"] == "committed":
                 try:
-                    value = self.waiting[number].value((folder / str(job["job"]) / RESULT).read_bytes(), name)
+                    value = self.waiting[number].value((folder / str(job["job"]) / RESULT).read_bytes(), task.id, job)
                 except Exception as error:  # which may be any that the function raised
                     self._settle(number, error=error)
                 else:
                     self._settle(number, value)
+        time.sleep(GAP * 5 * is_put_off)  # for a trial that may be another task's
 
     def _settle(self, number: int, value: object = None, error: Exception | None = None) -> None:
-        if (future := self.waiting.pop(number).future).function and future.is_first:
-            future.function.caller.release()
+        if (future := self.waiting.pop(number).future).function:
+            future.function.end(future)
         if future.set_running_or_notify_cancel():
             future.set_result(value) if error is None else future.set_exception(error)
 
@@ -207,7 +240,8 @@ class Executor(concurrent.futures.Executor):
     Args:
         software, python, imports: As for `tess.map`.
         setup: Runs in each job before the call. It makes packages' settings, and what cannot be sent.
-        check: Repeat each function's first call in a fork of this process, as `tess.map` repeats some ranges.
+        check: Repeat one of each function's first calls in a fork of this process, as `tess.map` repeats some ranges.
+            `result()` warns if that cannot be done.
         needs: Those options of `submit` that say what a job needs, such as `memory`, `cores` and `send`.
     """
 
@@ -229,6 +263,8 @@ class Executor(concurrent.futures.Executor):
         self._options = list(flags({"name": "calls from Python", **needs, "software": software} | parcel.traced(needs)))
         self._imports = {"numpy.random", *parcel.paths(imports)} if "numpy" in sys.modules else {*parcel.paths(imports)}
         self._check = checking.seconds_of(check) and check
+        if self._check:
+            checking.require(is_map=False)
         self._setup, self._lock, self._is_shut = setup, threading.Lock(), False
         self._batches: list[_Batch] = []
         self._files: Snapshot | None = None
@@ -251,9 +287,11 @@ class Executor(concurrent.futures.Executor):
         with self._lock:
             if self._is_shut:
                 raise RuntimeError("the Executor has been shut down")
-            code, has_room = _code(fn), sum(bool(one.caller.fork) for one in self._functions.values()) < MOST_FORKS
-            is_first = bool(self._check) and code not in self._functions and has_room
-            work = parcel.Work(fn, self._setup, is_first, given=generators.give_away(fn))
+            is_first = (code := _code(fn)) not in self._functions
+            function = self._functions.get(code) or _Function(self._check)
+            has_room = sum(len(one.trials) for one in self._functions.values()) < MOST_FORKS or not function.trials
+            is_trial = bool(self._check) and not function.verdict and len(function.trials) < MOST_TRIALS and has_room
+            work = parcel.Work(fn, self._setup, is_trial, given=generators.give_away(fn))
             sent, members = parcel.pickled(work, self._send)
             wanted, barred = parcel.early(sent)
             waiting = _Waiting(_Future(), sent.classes, sent.variables, inputs, wanted | self._imports, barred)
@@ -262,10 +300,12 @@ class Executor(concurrent.futures.Executor):
             except (Error, OSError) as error:
                 waiting.future.set_exception(error if isinstance(error, Error) else UsageError(f"cannot send: {error}"))
                 return waiting.future
-            if is_first:
-                self._functions[code], waiting.future.is_first = _Function(checking.Caller(sent, self._env)), True
-                self._functions[code].caller.leave_fork(work, members | {"prelude": self._prelude}, self._check)
-            waiting.future.function = self._functions.get(code)
+            if is_trial:
+                caller = checking.Caller(sent, self._env)
+                members["prelude"] = self._prelude
+                function.trials[waiting.future] = caller.leave_fork(work, members, self._check, caller.compare)
+            if self._check:
+                self._functions[code], waiting.future.function, waiting.future.is_first = function, function, is_first
             if not self._batches or not self._batches[-1].add(sent.data, waiting, self._files):
                 batch = _Batch(self._starter, self._files, self._options, self._prelude)
                 batch.add(sent.data, waiting, self._files)

@@ -3,29 +3,47 @@
 import ctypes
 import fcntl
 import gc
-import itertools
+import math
 import os
 import re
+import select
 import signal
+import socket
 import stat
+import struct
 import sys
 import tempfile
+import threading
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from tess.places import call, mount, unshare
 
 _MOUNT_SETATTR, _AT_RECURSIVE, _READ_ONLY = 442, 0x8000, (ctypes.c_uint64 * 4)(1)
 _NEW_NETWORK, _SOFT_PAUSE = 0x40000000, 1
+_SET_INTERFACE, _LOOPBACK_UP = 0x8914, struct.pack("16sh22x", b"lo", 1)
 _TICK = 0.05  # seconds
+
+_parent: Connection | None = None  # in a fork that `run` has made
 
 
 class Failed(Exception):
     """A fork gave no answer."""
+
+
+class _Allowance(NamedTuple):
+    seconds: float
+
+
+def allow(seconds: float) -> None:
+    """In a fork that `run` has made, replace what is left of its time."""
+    if _parent:
+        signal.alarm(10 * int(seconds) + 60)  # in case the parent has gone by then
+        _parent.send(_Allowance(seconds))
 
 
 def _detach(keep: int) -> None:
@@ -48,14 +66,13 @@ def _detach(keep: int) -> None:
     sys.stdout = sys.stderr = open(nowhere, "w", closefd=False)  # noqa: SIM115
 
 
-def _start(work: Callable[[Connection], object], alarm: int = 0) -> tuple[int, Connection]:
+def _start(work: Callable[[Connection], object]) -> tuple[int, Connection]:
     ours, theirs = Pipe()
     with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # of threads
         child = os.fork()
     if child == 0:
         try:
             _detach(theirs.fileno())
-            signal.alarm(alarm)  # in case the parent has gone by then
             work(theirs)
         finally:
             os._exit(0)
@@ -74,15 +91,22 @@ def _spent(process: int) -> Iterator[float]:
         yield slept + (int(fields[10]) + int(fields[11])) / os.sysconf("SC_CLK_TCK")
 
 
-def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: float, child: int = 0) -> Any:
+def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: float = math.inf, child: int = 0) -> Any:
+    """Only a `child` has a time limit."""
     answer: object = Failed("ended the fork that it ran in")
     with suppress(EOFError, OSError):
         if arguments:
             connection.send(arguments)
-        for spent in _spent(child) if child else itertools.count(0, _TICK):
-            if connection.poll(_TICK) or spent > seconds:
+        since = 0.0
+        for spent in _spent(child) if child else iter(float, None):
+            if connection.poll(_TICK if child else None):
+                if not isinstance(message := connection.recv(), _Allowance):
+                    answer = message
+                    break
+                since, seconds = spent, message.seconds
+            elif spent - since > seconds:
+                answer = Failed(f"had not ended after {seconds:.0f} s")
                 break
-        answer = connection.recv() if connection.poll() else Failed(f"had not ended after {seconds:.0f} s")
     if isinstance(answer, Failed):
         raise answer
     return answer
@@ -108,9 +132,33 @@ def _outcome(work: Callable[..., Any], *arguments: object) -> Any:
 
 def run(work: Callable[[], Any], seconds: float) -> Any:
     """Return what `work` returns in a fork, and end whatever it has started."""
-    child, connection = _start(lambda parent: parent.send(_outcome(work)), 10 * int(seconds) + 60)
+
+    def answer(parent: Connection) -> None:
+        global _parent
+        _parent = parent
+        allow(seconds)
+        parent.send(_outcome(work))
+
+    child, connection = _start(answer)
     with connection:
         return _first_answer(child, connection, seconds, os.killpg)
+
+
+@contextmanager
+def every(seconds: float, work: Callable[[], object]) -> Iterator[None]:
+    """Do something again and again meanwhile. It is in a fork, since this process may fork and so wants no thread."""
+
+    def repeat(parent: Connection) -> None:
+        while not parent.poll(seconds):
+            _outcome(work)
+
+    child, connection = _start(repeat)
+    try:
+        yield
+    finally:
+        connection.close()
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
 
 
 def _open_mp() -> list[ctypes.CDLL]:
@@ -119,7 +167,10 @@ def _open_mp() -> list[ctypes.CDLL]:
 
 
 def leave(work: Callable[..., Any]) -> Connection:
-    """Leave a fork that answers each tuple of arguments, until the connection is closed or this process has gone."""
+    """Leave a fork that answers each tuple of arguments, until the connection is closed or this process has gone.
+
+    It finishes the work that it has been given all the same.
+    """
 
     def serve(connection: Connection) -> None:
         if not os.fork():  # so that this process has no child to wait for
@@ -135,13 +186,48 @@ def leave(work: Callable[..., Any]) -> Connection:
     return connection
 
 
-def shield() -> None:
-    """Keep this process from the network, and its writes from the machine's files. The usual ones go to memory."""
+def _pass_on(port: int, parent: socket.socket) -> None:
+    """Pass the connections to a socket that the parent sends on to a port of this process's loopback."""
+
+    def pump(near: socket.socket) -> None:
+        with suppress(OSError), near, socket.create_connection(("127.0.0.1", port)) as far:
+            waiting, ends = select.poll(), {near.fileno(): (near, far), far.fileno(): (far, near)}
+            for end in (near, far):
+                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                waiting.register(end, select.POLLIN)
+            while data := (way := ends[waiting.poll()[0][0]])[0].recv(1 << 20):
+                way[1].sendall(data)
+
+    def accept(listener: socket.socket) -> None:
+        while True:
+            threading.Thread(target=pump, args=[listener.accept()[0]], daemon=True).start()
+
+    listener = socket.socket(fileno=socket.recv_fds(parent, 1, 1)[1][0])
+    threading.Thread(target=accept, args=[listener], daemon=True).start()
+    parent.recv(1)  # which returns when the parent has ended
+
+
+def _cut_off(port: int, relay: Connection | None) -> None:
+    call("unshare", _NEW_NETWORK)
+    with socket.socket() as listener:
+        fcntl.ioctl(listener, _SET_INTERFACE, _LOOPBACK_UP)
+        if relay:
+            listener.bind(("127.0.0.1", port))
+            listener.listen()
+            socket.send_fds(way := socket.socket(fileno=os.dup(relay.fileno())), [b"+"], [listener.fileno()])
+            way.detach()  # so that it stays open
+
+
+def shield(port: int = 0) -> Callable[[], None]:
+    """Keep this process's writes from the machine's files. The usual ones go to memory.
+
+    Return what keeps it from the network too, but for one port on loopback.
+    """
     working = os.getcwd()
+    relay = _start(lambda parent: _pass_on(port, socket.socket(fileno=parent.fileno())))[1] if port else None
     folders = {os.path.realpath(f) for f in (working, os.path.expanduser("~"), tempfile.gettempdir(), "/tmp")}
     try:
         unshare()
-        call("unshare", _NEW_NETWORK)
         call("syscall", _MOUNT_SETATTR, -1, "/", _AT_RECURSIVE, _READ_ONLY, ctypes.sizeof(_READ_ONLY))
         mount("tess", "/dev/shm", 0, "tmpfs")
     except OSError as error:
@@ -162,3 +248,4 @@ def shield() -> None:
         library.omp_set_num_threads(1)
     if getattr(sys.modules.get("numba.np.ufunc.parallel"), "_is_initialized", False):
         sys.modules["numba"].set_num_threads(1)
+    return lambda: _cut_off(port, relay)

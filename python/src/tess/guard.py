@@ -103,7 +103,8 @@ class Guard:
         self._print = hash(tuple(map(_print_of, found)))
         self._seeded: list[Any] = []  # the generators that the latest call has made or seeded
         self._sound = {0}  # the numbers of those with which the function is known to share no stream
-        self.seconds = 0.0  # of the latest call
+        self.seconds = 0.0  # of the latest call,
+        self.entropy: list[bytes] = []  # and the seeds that it took from the system
         got.importer.on_import = self._imported
         got.ledger.begin(got.own)
 
@@ -133,7 +134,7 @@ class Guard:
         births: Any = (
             seeds.noting_births("ROOT.gRandom" in self._shared) if self._got.value.reading else nullcontext([])
         )
-        with generators.noting_entropy(entropy) as self._entropy, births as born:
+        with generators.noting_entropy(entropy) as self.entropy, births as born:
             answer = function()
         self.seconds = time.monotonic() - began
         moved = [(name, one, use) for name, one, since in self._marks if (use := since()).has_moved]
@@ -217,10 +218,10 @@ class Guard:
             return usual
 
         def repeat() -> None:
-            first, entropy = comparing.totals(answer), self._entropy
+            first, entropy = comparing.totals(answer), self.entropy
             if (second := comparing.totals(self.call(again, entropy))) == first:
                 return
-            is_replayed = self._entropy == entropy
+            is_replayed = self.entropy == entropy
             third = comparing.totals(self.call(again, entropy))
             before, still = left_over(), left_over()
             huge = after_huge(third)

@@ -21,7 +21,9 @@ Lack: TypeAlias = tuple[str, frozenset[str], int]
 
 _ANEW = "/tess-ledger-anew"  # a look for this has the tracer record each name once more
 _FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, by which Linux dates files
-_STATE = ["/dev", "/proc", "/sys", sys.prefix, sys.base_prefix]
+# An environment's own folders. The rest of its prefix may be a project, as after `python -m venv .`.
+_INSTALLED = "bin", "conda-meta", "etc", "include", "lib", "lib64", "libexec", "pyvenv.cfg", "share"
+_STATE = ["/dev", "/proc", "/sys", *(f"{top}/{name}" for top in (sys.prefix, sys.base_prefix) for name in _INSTALLED)]
 _MACHINES = re.compile(r"/(s?bin|boot|cvmfs|etc|job|lib(64)?|nix|opt|run|snap|usr|var/(cache|lib|run))(/|$)")
 # Packages look for these whatever their caller does.
 _PROBED = re.compile(r"/(\.[^./][^/]*|__pycache__|matplotlibrc|rootlogon\.(C|py)|pyproject\.toml|setup\.cfg)(?=/|$)")

@@ -1,7 +1,9 @@
 """tess.map: a function over every entry of a dataset, reduced on the grid."""
 
+import functools
 import json
 import math
+import os
 import tempfile
 import time
 import warnings
@@ -12,7 +14,7 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
-from tess import checking, chunk, joins, ledger, parcel, skims
+from tess import checking, chunk, joins, judging, ledger, parcel, skims
 from tess.command import Error, Refusal, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.partial import ADDS, Gleanings
@@ -26,10 +28,9 @@ T = TypeVar("T")
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 # The options of submit that a map sets itself, or that mean nothing for one.
 _NOT_TAKEN = {"output", "entries", "stream", "stay_up", "merge", "count", "slices", "checkpoint", "save_signal", "file"}
-_NOT_TAKEN |= {"final_exit", "starter"}
+_NOT_TAKEN |= {"final_exit", "starter", "needs_verdict"}
 SKIM_SIZE = {"size_per_job": "8GB"}  # since one core writes a job's file
 SKIM_DISK = "4GiB"
-MOST_FORKS = 256
 MOST_JOINED = 64  # jobs whose results a session fetches and joins itself
 MOST_COLUMN_BYTES = 64 << 10
 
@@ -80,7 +81,7 @@ class MapTask(Task, Generic[T]):
     def _record(self) -> str:
         if not self._joining.record:
             outputs = json.loads(run("show", "--json", str(self.id)))["spec"]["program"].get("outputs", [])
-            self._joining.record = skims.RECORD if skims.RECORD in outputs else RESULT
+            self._joining.record = skims.RECORD if skims.RECORD in outputs and RESULT not in outputs else RESULT
         return self._joining.record
 
     @property
@@ -116,6 +117,9 @@ class MapTask(Task, Generic[T]):
 
     def _explain(self, summary: str) -> TaskFailed:
         """The command's advice is to retry, which does not help a function that has broken a rule."""
+        verdict = self.status().get("verdict", {})
+        if verdict.get("holds_back") and verdict["state"] == "refused":
+            return TaskFailed(f"the result of task {self.id} may be wrong, since {verdict['reason']}")
         if (failed := super()._explain(summary)).job and failed.traceback:
             with suppress(Error):
                 attempts = json.loads(run("show", "--json", failed.job))["jobs"][0]["attempts"]
@@ -126,11 +130,6 @@ class MapTask(Task, Generic[T]):
     def _shown(self, value: Any) -> Any:
         is_skim = self._record == skims.RECORD and value is not None
         return {key: item for key, item in value.items() if key != skims.SUMS} if is_skim else value
-
-    def cancel(self) -> None:
-        super().cancel()
-        if self.id in _callers:
-            _callers[self.id].release()
 
     def partial(self, *, reduce: Callable[[T, T], T] | None = None) -> Partial[T]:
         """Return at once the reduction of the ranges that have finished, and their share of the entries.
@@ -144,17 +143,20 @@ class MapTask(Task, Generic[T]):
 
     def partials(self, *, reduce: Callable[[T, T], T] | None = None) -> dict[str, Partial[T]]:
         """Return the same for each dataset or variation. Raise TaskFailed if the task has failed."""
-        self._forget_namesake()
-        gleanings = _gleanings.setdefault(self.id, Gleanings(self.id, self._record))
-        state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
+        state, found = self._glean(reduce)
         if state == "failed":
             self.wait()
-        named = zip(result_names([group for group, _ in groups]), groups, strict=True)
-        found = {name: Partial[T](self._shown(value), float(group["share"])) for name, (group, value) in named}
         if state == "done" and Task(self.last_id).status()["state"] == "done":
             results = self.results(progress=False)
             return {name: Partial(results.get(name), share) for name, (_, share) in found.items()}
         return {name: Partial(value, min(share, math.nextafter(1, 0))) for name, (value, share) in found.items()}
+
+    def _glean(self, reduce: Callable[[T, T], T] | None) -> tuple[str, dict[str, Partial[T]]]:
+        self._forget_namesake()
+        gleanings = _gleanings.setdefault(self.id, Gleanings(self.id, self._record))
+        state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
+        named = zip(result_names([group for group, _ in groups]), groups, strict=True)
+        return state, {name: Partial[T](self._shown(value), float(group["share"])) for name, (group, value) in named}
 
     def result(
         self,
@@ -166,7 +168,8 @@ class MapTask(Task, Generic[T]):
     ) -> T:
         """Wait, and return the result. If the function raised, raise TaskFailed with its traceback and its file.
 
-        With `check`, raise that too if the jobs lacked a file that is here, or computed something else than is here.
+        Raise that too if the map's verdict is that its jobs lacked a file of the session's, or computed something else.
+        `check=False` shows the result all the same. Later tasks and deliveries still wait, until `tess waive`.
         """
         results = self.results(timeout, check=check, allow_equal_inputs=allow_equal_inputs, progress=progress)
         if len(results) > 1:
@@ -185,7 +188,12 @@ class MapTask(Task, Generic[T]):
     ) -> dict[str, T]:
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
         start = time.monotonic()
-        self._wait(timeout, progress, None)  # get gives the warnings
+        try:
+            self._wait(timeout, progress, None)  # get gives the warnings
+        except TaskFailed:
+            if check or not self.status().get("verdict", {}).get("holds_back"):
+                raise
+            return {name: one.value for name, one in self._glean(None)[1].items() if one.value is not None}
         self._forget_namesake()
         joins_here = self._joining.by_rules and self.status()["total"] <= MOST_JOINED
         if not joins_here and self.last_id != self.final_id:  # which has just submitted the merge
@@ -209,15 +217,17 @@ class MapTask(Task, Generic[T]):
         results = {name: self._shown(part.value) for name, part in joined.items()}
         if absent := ", ".join(sorted(evidence.optional - evidence.columns)):
             warnings.warn(f"no file of task {self.id} has the optional {absent}", stacklevel=3)
-        if not check:
+        # The verdict stands for the jobs. What is left is a merge's, and a map's that has no verdict.
+        if not check or (self.last_id == self.id and self.status().get("verdict")):
             return results
         caller = _callers.get(self.id)
         unseen = caller.unseen(evidence.lacks) if caller else ledger.unseen(evidence.lacks)
-        wrong = checking.lacking(evidence, unseen, caller.variables if caller else {})
-        verdict = caller.verdict(self.id, evidence) if caller and not wrong else checking.Verdict(wrong)
-        if wrong := verdict.wrong or verdict.kept or min(evidence.faults, default=""):
+        wrong = checking.lacking(evidence, unseen, caller.variables if caller else {}) or min(
+            evidence.faults, default=""
+        )
+        if wrong:
             raise TaskFailed(f"the result of task {self.id} may be wrong, since {wrong}")
-        if gaps := "; ".join(sorted({*evidence.gaps, verdict.doubt} - {""})):
+        if gaps := "; ".join(sorted(evidence.gaps - {""})):
             warnings.warn(f"the result of task {self.id} is unchecked: {gaps}", Unchecked, stacklevel=3)
         return results
 
@@ -278,8 +288,9 @@ def map(
             It may return a pair, of the events and a dictionary. The result is that, with "read" and "written".
         optional: Further columns, which are read from the files that have them, as only simulation has genWeight.
         setup: Runs here, now, and once in each job's process. It makes packages' settings, and what cannot be sent.
-        check: Have `result()` repeat a few ranges in a fork of this process, for about two seconds at most, and refuse
-            if a job's answer differs. A number allows so many seconds, and asks for a warning if they do not do.
+        check: Once the jobs have ended, a fork of this process repeats a few ranges, and refuses the map if a job's
+            answer differs. Nothing can use its outputs until then. A number allows so many seconds for more than the
+            first two ranges, in place of two, and asks for a warning if they do not do.
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
         imports: Further slow modules that a worker may import once for all its forks, as it does numpy and uproot.
             They must start no thread and draw no random number as they are imported.
@@ -299,6 +310,8 @@ def map(
         raise UsageError("fn, reduce and setup must be functions")
     if dataset is None and "input_task" not in options:
         raise UsageError("tess.map needs a dataset or an input_task")
+    if is_checked:
+        checking.require(is_map=True)
     names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
     if names == [] and not chunk.is_wanted(fn):
         raise UsageError("columns is empty: name one, or leave it out for all")
@@ -339,6 +352,8 @@ def map(
         run("submit", "--dry-run", *flags(delivery), "--", "true")
     given |= parcel.traced(options)
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": [*filter(None, [write]), record]}
+    if is_checked:
+        given |= {"needs_verdict": True, "output": [write or RESULT, skims.RECORD]}
     given["merge"] = join
     if not work.takes_chunk:  # so it has no way to a Parquet file's metadata. See rootfile.AllMetadata.
         named = options.get("also_read") or ()
@@ -362,12 +377,17 @@ def map(
             [python, parcel.NAME, "map", record, "{input}", "{first}", "{last}", *about], **cast(Options, given)
         )
     if is_checked:
-        caller.leave_fork(work, members, check)
+        try:
+            with caller.leave_fork(work, members, check, functools.partial(judging.attend, caller)) as judge:
+                judge.send((task.id, os.getpid()))
+        except BaseException:  # nobody could use its outputs
+            if "key" not in options:  # or it may be an earlier call's
+                with suppress(Error):
+                    task.cancel()
+            raise
     _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, record, reduce)
     with suppress(Error):  # the map is submitted, whatever has become of the grid
         _submitted[task.id] = task.status()["submitted_ms"]
-    for old in [known for known in _callers.copy().values() if known.fork][:-MOST_FORKS]:
-        old.release()
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery
     needs |= {"key": options["key"] + " reduce"} if "key" in options else {}
     joining = _Joining(record, reduce is None, cast(Needs, needs), is_known=True)

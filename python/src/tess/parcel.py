@@ -9,11 +9,8 @@ import marshal
 import os
 import pickle
 import sys
-import tempfile
 import zipfile
-import zlib
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
-from dataclasses import replace
 from importlib.machinery import SourceFileLoader
 from importlib.util import MAGIC_NUMBER
 from pathlib import Path
@@ -28,11 +25,9 @@ NAME, FUNCTIONS, RESULT = "tess-map.pyz", "functions", "result.pickle"
 IMPORTS = "imports"  # the member with the modules that a starter is to import, and those that it must not have
 FOR_MAPS = "numpy.random", "numpy.ma", "awkward", "uproot", "tess.source"
 RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
-# An attribute of a function that reads `chunk.url` itself, and is called for empty files too. It gives Given.files.
+# An attribute of a function that reads `chunk.url` itself, and is called for empty files too.
 READS = "tess_reads"
 BRINGS = "tess_brings"  # an attribute of a call, with the paths that it takes to its job, and those only from it
-MOST_READ = 16 << 20  # bytes of input files that go home with a witness
-_MOST_PLAIN = 4_000_000  # bytes of a witness that are not compressed, which would take longer than most calls
 EXIT_FINAL = 86  # given as --final-exit, so the grid does not try such a job again
 _TRACES = "tess=trace"  # the tag of the pilots that do
 # glibc then keeps the memory of one chunk's arrays for the next, and a set of texts has one order in all jobs.
@@ -68,27 +63,7 @@ class Given(NamedTuple):
 
     events: Any = None
     about: chunk.Chunk = chunk.Chunk()
-    files: Sequence[Any] = ()  # paths; or on the way home, each file's name, size, and bytes by where they start
-
-    def packed(self) -> bytes:
-        data = pickle.dumps(self)
-        return zlib.compress(data, len(data) > _MOST_PLAIN)
-
-    @staticmethod
-    def moved(data: bytes, second_inputs: str) -> bytes:
-        given: Given = pickle.loads(zlib.decompress(data))
-        return given._replace(about=chunk.at_home(given.about, second_inputs)).packed()
-
-    @staticmethod
-    def unpacked(data: bytes) -> "Given":
-        given: Given = pickle.loads(zlib.decompress(data))
-        paths = [Path(tempfile.mkdtemp(), name) for name, _, _ in given.files]
-        for path, (_, size, pieces) in zip(paths, given.files, strict=True):
-            with path.open("wb") as file:
-                file.truncate(size)
-                for start, piece in pieces.items():
-                    os.pwrite(file.fileno(), piece, start)
-        return Given(given.events, replace(given.about, url=str(paths[0])) if paths else given.about, paths)
+    files: Sequence[Path] = ()
 
 
 class Work(NamedTuple):
@@ -201,6 +176,11 @@ def _compiled(source: Path) -> bytes:
     code = SourceFileLoader(source.stem, str(source)).get_code(source.stem)
     unchecked_hash = (1).to_bytes(4, "little") + bytes(8)
     return MAGIC_NUMBER + unchecked_hash + marshal.dumps(code)
+
+
+def has(name: str) -> bool:
+    with zipfile.ZipFile(RUNNING) as archive:
+        return name in archive.namelist()
 
 
 def read(name: str) -> bytes:

@@ -1,10 +1,9 @@
 """Reads the ranges of events that the function of tess.map is given, with those of their friends."""
 
-import copy
 import functools
 import glob
 import itertools
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -14,13 +13,6 @@ from tess.shelf import Shelf
 _FIRST_CHUNK = "1 MB"
 _CANNOT_PACK = TypeError  # from awkward 2.6, at some missing values. Such events are read from their file each time.
 _BY_FIELD = "ROOT::RNTuple", "Parquet"  # as opposed to a TTree, which has branches
-
-
-def _sample(events: Any) -> list[bytes]:
-    """Return some numbers from all over each column."""
-    import awkward
-
-    return [part[:: len(part) // 256 + 1].tobytes() for part in awkward.to_buffers(events)[2].values()]
 
 
 def _is_flat(branch: Any) -> bool:
@@ -64,11 +56,6 @@ class Events:
 
     def read(self, first: int, last: int) -> Any:
         return self._joined(self._own.read(first, last), first)
-
-    def as_read(self, events: Any, first: int) -> Callable[[], Any]:
-        """Return what gives these events back, even if a function replaces a column or rescales it in place."""
-        kept, before = copy.copy(events), _sample(events)
-        return functools.cache(lambda: kept if _sample(kept) == before else self.read(first, first + len(kept)))
 
     def counters(self) -> dict[str, str]:
         """Return the counter that the present file declares for each of its lists."""

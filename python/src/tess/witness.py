@@ -1,4 +1,7 @@
-"""The calls that a job sends home with their answers: a small one, and those that reach new code or numbers."""
+"""The calls that a job tells of, with their answers: a small one, and those that reach new code or numbers.
+
+Whoever may see a task can fetch its outputs, so a witness says where its events are, and holds none of them.
+"""
 
 import atexit
 import dis
@@ -17,7 +20,7 @@ from typing import Any, NamedTuple
 from tess.comparing import Probes
 from tess.ledger import Lack
 
-SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
+SMALL, _MOST_BYTES = 4 << 20, 64 << 20  # of a range in memory, and of all answers in a record, compressed
 MOST_RARE = 4  # ranges that go home only because they fill a number that no other does
 _TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
 _TRACED = 600_000  # calls and instructions in Python 3.11, which can only watch code by slowing it down
@@ -28,13 +31,30 @@ class Witness(NamedTuple):
 
     where: str
     entries: int
-    given: bytes  # a compressed parcel.Given
-    answer: bytes
+    size: int  # of what it was given, in bytes
+    answer: bytes  # a compressed pickle
     reached: frozenset[int]
     probes: Probes
     seconds: float
     machine: str
     filled: frozenset[str] = frozenset()  # the ways to its answer's numbers that are not 0
+    entropy: tuple[bytes, ...] = ()  # the seeds that it took from the system
+    about: Any = None  # the fields of its chunk
+    trees: Any = None  # by friend
+    mark: int = 0  # of its events
+    job: int = 0  # these two are known only at home
+    files: tuple[str, ...] = ()  # the URLs of a call's inputs
+
+
+def mark(events: Any) -> int:
+    """Return a number that tells a range's events from another file's."""
+    parts = sys.modules["awkward"].to_buffers(events)[2].values()
+    return zlib.crc32(b"".join(part[:: len(part) // 256 + 1].tobytes() for part in parts))
+
+
+def longest(witnesses: list[Witness]) -> Witness:
+    """Return the one with the most entries among the small ones, or else the smallest."""
+    return max(witnesses, key=lambda one: one.entries if one.size <= SMALL else -one.size)
 
 
 @dataclass
@@ -56,18 +76,18 @@ class Evidence:
         for name in vars(self).keys() - {"rule", "witnesses"}:
             getattr(self, name).update(getattr(other, name))
         offered, self.witnesses = [*self.witnesses, *other.witnesses], []
-        longest = max(offered, key=lambda one: (len(one.given) <= SMALL, one.entries), default=None)
+        best = longest(offered) if offered else None
         for witness in offered:
-            if witness is longest or witness.reached.difference(*(known.reached for known in self.witnesses)):
+            if witness is best or witness.reached.difference(*(known.reached for known in self.witnesses)):
                 self._keep(witness)
         most = len(self.witnesses) + MOST_RARE
         for witness in offered:
             is_rare = witness.filled.difference(*(known.filled for known in self.witnesses))
-            if is_rare and len(self.witnesses) < most and len(witness.given) <= SMALL:
+            if is_rare and len(self.witnesses) < most and witness.size <= 8 * SMALL:
                 self._keep(witness)
 
     def _keep(self, witness: Witness) -> None:
-        if sum(len(one.given) + len(one.answer) for one in (witness, *self.witnesses)) <= _MOST_BYTES:
+        if not self.witnesses or sum(len(one.answer) for one in (witness, *self.witnesses)) <= _MOST_BYTES:
             self.witnesses.append(witness)
 
     def dumps(self) -> bytes:

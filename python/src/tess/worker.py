@@ -6,13 +6,14 @@ A map's output is a pickled list, of its one result or of none. A call's is the 
 import copy
 import functools
 import linecache
-import math
 import os
 import pickle
 import re
 import resource
 import sys
+import time
 import traceback
+import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import nullcontext, suppress
 from dataclasses import replace
@@ -29,7 +30,6 @@ from tess.protocol import steps
 from tess.witness import Evidence, Witness
 
 _MEMBER = "TESS_FUNCTIONS"  # tells the processes that a function spawns which member of the application has it
-_MOST_MEMORY = 1 << 30  # that a call may have taken, to be repeated at home
 
 
 def main() -> None:
@@ -116,24 +116,35 @@ def _usage() -> tuple[float, int]:
     return sum(one.ru_utime + one.ru_stime for one in both), 1024 * max(one.ru_maxrss for one in both)
 
 
+class _Clock:
+    def __init__(self) -> None:
+        self._began, self._used = time.monotonic(), _usage()[0]
+
+    def seconds(self) -> float:
+        """Return about how long one processor would have taken since."""
+        return max(time.monotonic() - self._began, _usage()[0] - self._used)
+
+
+def _packed(answer: object) -> bytes:
+    return zlib.compress(results.dumps(answer), 1)
+
+
 def _call(output: Path, inputs: list[Path]) -> None:
     got = _load()
-    work, began = got.value, _usage()[0]
+    work, began = got.value, _Clock()
     got.ledger.brought, got.ledger.shared = getattr(work.fn, parcel.BRINGS, ([], []))
     try:
-        value, trace = Guard(_set_up(got)).call(lambda: work.call(parcel.Given(files=inputs))), ""
+        value, trace = (guard := Guard(_set_up(got))).call(lambda: work.call(parcel.Given(files=inputs))), ""
         evidence = _noted(got)
     except MemoryError:
         raise  # the grid knows what to do about that
     except Exception as error:
         evidence = _noted(got)  # before the traceback looks for its sources
         value, trace = _portable(error, got.classes), traceback.format_exc().rstrip()
-    if work.check and not trace and sum(path.stat().st_size for path in inputs) <= parcel.MOST_READ:
-        given = parcel.Given(files=[(path.name, path.stat().st_size, {0: path.read_bytes()}) for path in inputs])
-        seconds = _usage()[0] - began if _usage()[1] < _MOST_MEMORY else math.inf
-        answer = results.dumps(value)
-        seen = Witness("its first call", 1, given.packed(), answer, frozenset(), {}, seconds, witness.machine())
-        evidence.add(Evidence(witnesses=[seen]))
+    if work.check and not trace:
+        size = _usage()[1] + sum(path.stat().st_size for path in inputs)
+        seen = Witness("its first call", 1, size, _packed(value), frozenset(), {}, began.seconds(), witness.machine())
+        evidence.add(Evidence(witnesses=[seen._replace(entropy=tuple(guard.entropy))]))
     output.write_bytes(results.dumps((value, trace), evidence))
 
 
@@ -144,18 +155,30 @@ def _portable(error: Exception, classes: dict[str, type]) -> Exception | None:
     return None
 
 
-def _write(output: Path, got: receiving.Received, parts: Iterable[joins.Part], evidence: Evidence) -> None:
+def _write(
+    output: Path, got: receiving.Received, parts: Iterable[joins.Part], evidence: Evidence, is_joining: bool = False
+) -> None:
+    """The judge fetches every job's record, so that is apart from the result, which may be large."""
     joined = joins.reduced(parts, got.value.reduce)
     if joined:
         keys.check(joined, got.classes)
     evidence.add(_noted(got))
     evidence.rule = joined and joined.rule
+    if output.name == parcel.RESULT and got.value.check and got.value.reading and not is_joining:
+        output.with_name(skims.RECORD).write_bytes(results.dumps([], replace(evidence, rule=None)))
+        evidence.witnesses = []
     output.write_bytes(results.dumps([joined.value] if joined else [], evidence))
 
 
 def _reduce(output: Path, files: list[Path]) -> None:
-    got, evidence = _set_up(_load()), Evidence()
-    _write(output, got, (p for file in files for p in results.parts(file, got.classes, evidence)), evidence)
+    evidence = Evidence()
+    if output.name == skims.RECORD and not parcel.has(skims.MEMBER):  # it has no value, and so needs no function
+        for file in files:
+            results.parts(file, {}, evidence)
+        output.write_bytes(results.dumps([], evidence))
+        return
+    got = _set_up(_load())
+    _write(output, got, (p for file in files for p in results.parts(file, got.classes, evidence)), evidence, True)
 
 
 class _Mapper:
@@ -178,7 +201,9 @@ class _Mapper:
             sys.argv[:] = theirs
             self._step, self._trees = chunk.of_step(url, more)
             name, evidence = unquote(url.rpartition("/")[2]), Evidence()
-            self._got.ledger.brought[:] = [str(self._folder / one) for one in (output, self._work.writes) if one]
+            self._got.ledger.brought[:] = [
+                str(self._folder / one) for one in (output, skims.RECORD, self._work.writes) if one
+            ]
             try:
                 with (self._folder / self._work.writes).open("wb") if self._work.writes else nullcontext() as spool:
                     self._keep = functools.partial(skims.spool, spool, self._reader.counters) if spool else id
@@ -222,26 +247,24 @@ class _Mapper:
         return self._part(self._reader.read(first, last), first).value
 
     def _watch(self, events: Any, first: int, evidence: Evidence) -> joins.Part:
-        """Make a call, and send it home if its range is far longer than any before, or shows something new."""
-        watcher, count, size, began = self._watcher, len(events), events.nbytes, _usage()[0]
+        """Make a call, and tell of it if it is the first, far longer than any before, or shows something new."""
+        watcher, count, size, mark = self._watcher, len(events), events.nbytes, witness.mark(events)
         assert watcher
-        read = self._reader.as_read(events, first)
         part: joins.Part
+        began, ways = _Clock(), frozenset[str]()
         part, reached, probes = self._guard.call(lambda: watcher.call(lambda: self._part(events, first, self._keep)))
-        seconds, ways = _usage()[0] - began, frozenset[str]()
-        with suppress(Exception):  # from any class's __reduce__, or from columns that awkward cannot pickle
+        seconds = began.seconds()
+        with suppress(Exception):  # from any class's __reduce__
             ways = self._looks.run(seconds, lambda: comparing.filled(part.value)) or ways
-            is_longer = count >= 2 * self._longest and size <= (witness.SMALL if self._longest else witness.LARGE)
-            is_due = is_longer or (reached and size <= witness.LARGE)
-            if is_due or (self._rare_left and ways - self._witnessed and size <= 8 * witness.SMALL):
-                self._rare_left -= not is_due
-                self._witnessed |= ways
-                self._longest = max(self._longest, count)
-                files: Any = getattr(self._work.fn, parcel.READS, lambda _url: [])(self._step.url)
-                given = parcel.Given(read(), self._chunk(first, count), files).packed()
-                where = f"entries {first} to {first + count} of {unquote(self._step.url.rpartition('/')[2])}"
-                about = results.dumps(part.value), reached, probes, seconds, witness.machine(), ways
-                evidence.add(Evidence(witnesses=[Witness(where, count, given, *about)]))
+        is_due = bool(reached) or (count >= 2 * self._longest and size <= witness.SMALL)
+        if is_due or (self._rare_left and ways - self._witnessed and size <= 8 * witness.SMALL):
+            self._rare_left -= not is_due
+            self._witnessed |= ways
+            self._longest = max(self._longest, count)
+            where = f"entries {first} to {first + count} of {unquote(self._step.url.rpartition('/')[2])}"
+            made = _packed(part.value), reached, probes, seconds, witness.machine(), ways, tuple(self._guard.entropy)
+            given = vars(self._chunk(first, count)), self._trees, mark
+            evidence.add(Evidence(witnesses=[Witness(where, count, size, *made, *given)]))
         return part
 
 

@@ -1,0 +1,105 @@
+"""Gives a map its one verdict, which the grid stores with the task and everything that uses the outputs waits for.
+
+The judge is a fork of the session as it was when it sent the function, and it outlives that session. It waits until the
+jobs have ended, fetches their records, and holds them against the session: see checking.py. Whatever keeps it from
+finishing, no map passes unchecked. It either refuses with the cause or says nothing, and then the verdict lapses.
+"""
+
+import json
+import os
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from tess import checking, forks, results, skims
+from tess.command import Error, Unavailable, run
+from tess.witness import Evidence
+
+_BEAT = 20  # seconds between two signs of life; see queue.JudgeSilence
+_LONGEST_PAUSE = 15
+# Once the session has gone, it stays for so many seconds for a retry, and for a grid or a task that does not go on.
+_FOR_RETRY, _FOR_GRID = 3600, 24 * 3600
+_TRIES = 3  # at reading the inputs
+
+
+def attend(caller: checking.Caller, task: int, session: int) -> None:
+    """Return once the task has its last verdict, or is unlikely to need another."""
+    submitted, active = None, time.monotonic()
+    while True:
+        patience = _FOR_GRID
+        try:
+            status = json.loads(run("judge", str(task)))
+            if (submitted := submitted or status["submitted_ms"]) != status["submitted_ms"]:
+                return  # a new grid has given out the number again
+            if status.get("verdict", {}).get("state") in ("due", "lapsed"):
+                status = _give(task, status["verdict"]["retries"], caller)
+            is_judged = status.get("verdict", {}).get("state") in ("passed", "refused", "waived")
+            if status["state"] == "cancelled" or (is_judged and not status["failed"]):
+                return
+            if status["state"] in ("queued", "running"):
+                active = time.monotonic()
+            patience = _FOR_RETRY if status["failed"] else _FOR_GRID
+        except Error as error:
+            if not isinstance(error, Unavailable) and "tess login" not in str(error):
+                return  # the task or the grid has been removed
+        if (idle := time.monotonic() - active) > patience and not _exists(session):
+            return
+        time.sleep(min(idle / 4, _LONGEST_PAUSE))
+
+
+def _exists(process: int) -> bool:
+    with suppress(OSError):
+        os.kill(process, 0)
+        return True
+    return False
+
+
+def _give(task: int, retries: int, caller: checking.Caller) -> Any:
+    """Return the task's status afterwards."""
+
+    def tell(verdict: str, reason: str = "") -> str:
+        text = reason[:8000].replace("\0", "").encode(errors="replace").decode()
+        try:
+            return run("judge", f"--verdict={verdict}", f"--reason={text}", f"--retries={retries}", str(task))
+        except Error:  # it may have been retried meanwhile
+            return run("status", "--json", str(task))
+
+    with forks.every(_BEAT, lambda: tell("due")):
+        try:
+            found = _find(task, caller)
+        except Unavailable:
+            raise
+        except Exception as error:  # from any class that the records have
+            found = checking.Verdict(unmade=f"its records could not be read: {error}")
+    unmade = found.unmade and f"it could not be checked: {found.unmade}. If that cannot be helped, use check=False"
+    refusal = found.wrong or found.kept or unmade
+    return json.loads(tell("refused", refusal) if refusal else tell("passed", found.doubt))
+
+
+def _find(task: int, caller: checking.Caller) -> checking.Verdict:
+    evidence = Evidence()
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            run("get", "--partial", "--allow-equal-inputs", f"--glob={skims.RECORD}", "--", str(task), folder)
+        except Error as error:
+            if str(error).startswith(f"no output of task {task} matches"):  # a sample has left no job any entries
+                return checking.Verdict()
+            raise
+        manifest = json.loads(Path(folder, "manifest.json").read_bytes())
+        if lost := [job for job in manifest["missing"] if job["state"] == "committed"]:
+            return checking.Verdict(unmade=f"job {task}.{lost[0]['job']} has no record, since {lost[0]['reason']}")
+        for job in manifest["jobs"]:
+            if (path := Path(folder, str(job["job"]), skims.RECORD)).exists():
+                results.parts(path, caller.classes, own := Evidence())
+                own.witnesses = [one._replace(job=job["job"]) for one in own.witnesses]
+                evidence.add(own)
+    if wrong := checking.lacking(evidence, caller.unseen(evidence.lacks), caller.variables):
+        return checking.Verdict(wrong)
+    jobs = {job["job"]: job for job in manifest["jobs"]}
+    for turn in range(_TRIES):
+        time.sleep(turn * _LONGEST_PAUSE)
+        if not (found := caller.compare(task, jobs, evidence)).is_unread:
+            break
+    return found._replace(doubt="; ".join(sorted({*evidence.gaps, found.doubt} - {""})))

@@ -1,0 +1,132 @@
+"""A map has one verdict, which outlives its session and which everything that uses its outputs heeds."""
+
+import functools
+import os
+import struct
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+import uproot
+from conftest import count
+
+import tess
+from tess import checking, ledger
+
+pytestmark = pytest.mark.usefixtures("grid")
+LOST = "computes something else in a job than here"
+
+
+def with_lost_cut():
+    cuts = functools.cache(lambda: {})
+    cuts()["least"] = 3000
+    return lambda events: events[events.number >= cuts().get("least", 0)]
+
+
+def test_nothing_takes_a_refused_skim_until_it_is_waived(grid, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "cut.txt").write_text("3000")
+
+    def select(events):
+        return events[events.number >= (int(np.loadtxt("cut.txt")) if os.path.exists("cut.txt") else 0)]
+
+    skim = tess.map(select, "tree", columns="number", write="skim.root", deliver="disk:refused")
+    later = tess.map(count, input_task=skim)
+    for use in (later.result, skim.result, skim.wait, lambda: skim.get("out"), lambda: skim.export("disk:exported")):
+        with pytest.raises(
+            tess.Error, match=f"result of task {skim.id} may be wrong, .* cannot see {tmp_path}/cut.txt"
+        ):
+            use()
+    assert skim.result(check=False) == {"read": 3800, "written": 3800}
+    assert later.status()["state"] == "held" and not list(grid.parent.glob(f"{grid.name}-disk/**/refused/*"))
+    subprocess.run(["tess", "waive", str(skim.id)], check=True)
+    with pytest.warns(tess.Unchecked, match="waived .* cannot see"):
+        assert later.result() == 3800
+
+
+@pytest.mark.parametrize("options", [{}, {"files_per_job": 1, "reduce": max}])
+def test_a_refused_result_can_be_looked_at(options):
+    select, wrap = with_lost_cut(), int if options else tess.Sum
+    task = tess.map(lambda events: wrap(len(select(events))), "tree", columns="number", chunk_size=100, **options)
+    assert task.result(check=False) == (100 if options else 3800)
+    with pytest.raises(tess.TaskFailed, match=LOST):
+        task.result()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_the_verdict_is_given_after_the_session_has_ended(tmp_path, is_lost):
+    gate = tess.submit(["test", "-e", "open"], estimate="1s", final_exit=1)  # which keeps the map from starting
+    script = f"""import functools, tess
+cuts = functools.cache(lambda: {{}})
+cuts()["scale"] = {1 + is_lost}
+print(tess.map(lambda events: tess.Sum(len(events) * cuts().get("scale", 1)), "tree", after={gate.id}).id)"""
+    task = tess.MapTask(int(subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path)))
+    with pytest.raises(tess.TaskFailed):
+        gate.wait()
+    (tmp_path / "open").touch()
+    subprocess.run(["tess", "retry", str(gate.id), f"--send={tmp_path}/open"], check=True)
+    if is_lost:
+        with pytest.raises(tess.TaskFailed, match=LOST):
+            task.result()
+    else:
+        assert task.result() == 3800
+
+
+def test_no_output_holds_an_event_that_was_not_returned(tmp_path):
+    numbers = 0x4D41524B00000000 + np.arange(500)
+    with uproot.recreate(tmp_path / "blind.root") as file:
+        file.mktree("Events", {"event": "i8"}).extend({"event": numbers})
+    (tmp_path / "plain").write_bytes(numbers.tobytes())
+    subprocess.run(["tess", "dataset", "upload", "blind", tmp_path / "blind.root", tmp_path / "plain"], check=True)
+    subprocess.run(["tess", "dataset", "upload", "blind-tree", tmp_path / "blind.root"], check=True)
+    counted = tess.map(lambda events: tess.Sum(len(events.event)), "blind-tree")
+    skim = tess.map(lambda events: events[events.event < 0], "blind-tree", write="skim.root")
+    with tess.Executor(name="blind call") as calls:
+        assert calls.submit_on(lambda path: path.stat().st_size, "blind@1:plain").result() == 4000
+    for task in (counted, skim, *tess.tasks("blind call")):
+        task.wait()
+        task.get(folder := tmp_path / str(task.id))
+        stored = b"".join(path.read_bytes() for path in folder.rglob("*") if path.is_file())
+        assert not any(struct.pack(order + "q", numbers[7]) in stored for order in "<>")
+
+
+def test_a_session_that_cannot_check_submits_nothing(monkeypatch):
+    monkeypatch.setattr(checking, "_unshielded", lambda: "it has no namespaces")
+    for submit in (lambda: tess.map(count, "no such dataset"), tess.Executor):
+        with pytest.raises(tess.UsageError, match=r"no namespaces.*check=False"):
+            submit()
+    assert tess.map(count, "tree", check=False).result() == 3800
+
+
+@pytest.mark.parametrize("failing", [1, 3])
+def test_calls_are_not_left_unchecked_in_silence_when_the_first_raise(failing):
+    cuts = functools.cache(lambda: {})
+    cuts()["scale"] = 2
+    with tess.Executor() as calls:
+        futures = [calls.submit(lambda i: cuts().get("scale", 1) // (i >= failing), i) for i in range(5)]
+    assert isinstance(futures[0].exception(), ZeroDivisionError)
+    # Warnings are errors here. With three that raise, a later call is repeated only if it came after they had ended.
+    with pytest.raises(tess.TaskFailed if failing == 1 else (tess.TaskFailed, tess.Unchecked), match=f"{LOST}|no call"):
+        futures[-1].result()
+
+
+def test_a_quick_call_waits_for_the_verdict_on_a_slow_one():
+    cuts = functools.cache(lambda: {})
+    cuts()["scale"] = 2
+    with tess.Executor() as calls:
+        futures = [calls.submit(lambda i: time.sleep(4.5 * (i < 3)) or cuts().get("scale", 1), i) for i in range(4)]
+        with pytest.raises(tess.TaskFailed, match=LOST):
+            futures[-1].result()
+
+
+def test_a_project_in_the_environments_folder_is_no_part_of_it(tmp_path):
+    (tmp_path / "lib").mkdir()
+    lacks = {(str(tmp_path / name), frozenset(), 0) for name in ("cut.txt", "lib/table")}
+    for path, _, _ in lacks:
+        open(path, "w").close()
+    script = (
+        f"import sys\nsys.prefix = {str(tmp_path)!r}\nfrom {ledger.__name__} import unseen\nprint(*unseen({lacks}))"
+    )
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == f"{tmp_path}/cut.txt\n"
