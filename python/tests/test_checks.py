@@ -233,6 +233,11 @@ CASES = {
         f"fn = lambda events: time.sleep(0 if {IS_JOB} else 1e6) or 1",
         UNMADE + "had not ended",
     ),
+    "keys whose hashes are those of texts": (
+        "import dataclasses\n@dataclasses.dataclass(frozen=True)\nclass Region:\n    name: str\n"
+        "fn = lambda events: {Region('signal'): len(events)}",
+        r"^gave {Region\(name='signal'\): 3800}$",
+    ),
     "a slow function": (
         "setbufsize(16)\nfn = lambda events: time.sleep(4.5) or np.getbufsize()\n"
         "options = dict(max_jobs=1, files_per_job=1)",

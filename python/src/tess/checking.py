@@ -49,6 +49,7 @@ _REMEDY = (
     "setup=, give variables in env=, keep what you change in a global and not in a cache, and sort the sets that you "
     "loop over. If the difference is meant, use check=False"
 )
+_HASH_SEEDS = 6  # the first of which is the jobs'
 _M_PERTURB = -6
 _STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
 
@@ -279,11 +280,14 @@ class Caller:
     def _explain(self, seen: Witness, theirs: Run, ours: Run, ways: dict[str, str], lacked: list[str]) -> Verdict:
         """`lacked` has the files that a job's imports did not find, and that the new process here would."""
         lost, of_machine = list(ways), []
-        for seed in () if lacked else "0" if self._work.reading else "012":  # a call may list a set in any order
-            if lost:
-                fresh = self._apart(functools.partial(self._fresh, seen, seed))
+        for seed in range(0 if lacked else _HASH_SEEDS if self._work.reading else 3):
+            # What follows the hashes of texts is harmless in a call's answer, which may list a set in any order, and
+            # among the values inside a map's functions. In a map's answer it is a difference like any other.
+            if lost and not (self._work.reading and seed and any(way.startswith("result") for way in lost)):
+                fresh = self._apart(functools.partial(self._fresh, seen, str(seed)))
                 unlike_job, unlike_session = theirs.differences(fresh), fresh.differences(ours)
-                of_machine = [way for way in ways if way not in unlike_session and way.startswith("result")]
+                if not (self._work.reading and seed):
+                    of_machine = [way for way in ways if way not in unlike_session and way.startswith("result")]
                 lost = [way for way in lost if way not in unlike_job]
         if not lost:
             if not (of_machine and self._work.reading) or comparing.have_same_numbers(theirs.answer, ours.answer):

@@ -78,13 +78,18 @@ def _give(task: int, retries: int, caller: checking.Caller) -> Any:
     return json.loads(tell("refused", refusal) if refusal else tell("passed", found.doubt))
 
 
+def has_no_record(error: Error) -> bool:
+    """Tell what `tess get` says of a map whose sample has left no job any entries."""
+    return str(error).startswith("no output of task ")
+
+
 def _find(task: int, caller: checking.Caller) -> checking.Verdict:
     evidence = Evidence()
     with tempfile.TemporaryDirectory() as folder:
         try:
             run("get", "--partial", "--allow-equal-inputs", f"--glob={skims.RECORD}", "--", str(task), folder)
         except Error as error:
-            if str(error).startswith(f"no output of task {task} matches"):  # a sample has left no job any entries
+            if has_no_record(error):
                 return checking.Verdict()
             raise
         manifest = json.loads(Path(folder, "manifest.json").read_bytes())

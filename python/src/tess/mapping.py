@@ -201,9 +201,13 @@ class MapTask(Task, Generic[T]):
         joined: dict[str, joins.Part] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:
-            manifest = Task(self.last_id).get(
-                folder, glob=None if self._record == RESULT else self._record, allow_equal_inputs=allow_equal_inputs
-            )
+            try:
+                glob = None if self._record == RESULT else self._record
+                manifest = Task(self.last_id).get(folder, glob=glob, allow_equal_inputs=allow_equal_inputs)
+            except Error as error:
+                if judging.has_no_record(error):
+                    return {}
+                raise
             for job, name in zip(manifest["jobs"], result_names(manifest["jobs"]), strict=True):
                 if not (path := Path(folder, str(job["job"]), self._record)).exists():
                     continue
