@@ -24,3 +24,6 @@ The sessions that test the witnesses now make their setting under another name, 
 **Still open.** Any other difference in rare events that go into a sum with all others. Only running every range at home could show that. `test_a_session[a setting that only a rare event shows, in a sum of all]` is expected to fail.
 
 **In 0.9.0.** It stays. [Two rules were tried](../script-again.md): one refuses notebooks, and the other cannot see into compiled code.
+
+**After 0.9.0.** An independent model tester showed that the comparison was skipped in silence for a function of 2.5 s a call, which gave 1,000 for 100. So it was in another session, on a Mac, and for an executor whose first call raised.
+The comparison is now [finished however long it takes](../one-verdict.md), or the map is refused with the cause. The tests are `test_a_session[a slow function]` and `python/tests/test_verdicts.py`. A difference in rare events alone stays open.

@@ -11,3 +11,7 @@
 **Test.** `test_a_kept_total_of_random_numbers_is_refused_though_their_seed_is_the_systems`. The first half of the fix left its second kind wrong.
 
 **Cost.** Two more repeats, only where a call changes a global and its repeat gives another answer.
+
+**After 0.9.0.** The rest is caught by a rule that knows no generator (`leftovers.py`). The numbers that a repeat changes in globals, closures and attributes are made a million million times larger, and the call is made again. A total carries that into the answer, and a buffer that is overwritten does not.
+Telling a random walk from noise over 200 repeats was considered, but a time that drifts with the machine's load looks the same. A total inside a compiled object, or a list that grows by a random length, still needs one of the older signs.
+`test_a_kept_total_is_refused_whatever_its_numbers_come_from` tests it. It costs one more repeat, in the same rare case.
