@@ -46,5 +46,3 @@ A call of an executor has no smaller part. It is repeated up to five minutes and
 
 The copy needs user namespaces, so `map` refuses on a Mac, or where those are forbidden, until it is given `check=False`. Landlock could keep a copy from writing where there are no namespaces, and was not tried.
 A function that imports a package which only the jobs have is refused likewise. A map with `check=False` has no verdict, so a later task does not learn of a file that it missed.
-
-COSTS

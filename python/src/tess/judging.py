@@ -36,7 +36,7 @@ def attend(caller: checking.Caller, task: int, session: int) -> None:
             if status.get("verdict", {}).get("state") in ("due", "lapsed"):
                 status = _give(task, status["verdict"]["retries"], caller)
             is_judged = status.get("verdict", {}).get("state") in ("passed", "refused", "waived")
-            if status["state"] == "cancelled" or (is_judged and not status["failed"]):
+            if status["state"] == "cancelled" or ((is_judged or status["state"] == "done") and not status["failed"]):
                 return
             if status["state"] in ("queued", "running"):
                 active = time.monotonic()
