@@ -56,7 +56,11 @@ func newSite(t *testing.T, front func(files http.Handler, w http.ResponseWriter,
 }
 
 func newSpoolingSite(t *testing.T, spoolSize int64, front func(files http.Handler, w http.ResponseWriter, r *http.Request)) *site {
-	s := &site{spoolSize: spoolSize, Grid: nodetest.New(t, &api.Settings{LeaseS: 0.4}), t: t, dir: t.TempDir(), log: t.TempDir() + "/access",
+	return newSiteOn(t, nodetest.New(t, &api.Settings{LeaseS: 0.4}), spoolSize, front)
+}
+
+func newSiteOn(t *testing.T, grid *nodetest.Grid, spoolSize int64, front func(files http.Handler, w http.ResponseWriter, r *http.Request)) *site {
+	s := &site{spoolSize: spoolSize, Grid: grid, t: t, dir: t.TempDir(), log: t.TempDir() + "/access",
 		data: parceltest.Noise("file", 9*content.WideSize+5), origin: &node.Node{}}
 	s.entry, s.location = &api.File{Id: 1, Path: "file", Size: int64(len(s.data))}, s.dir
 	s.write(s.data)

@@ -37,7 +37,7 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 			return nil, t.trouble.note(fmt.Errorf("cannot read the archive: it said once that %q has %d bytes", file.GetPath(), size))
 		}
 		t.spool.drop(key(file))
-		return nil, t.trouble.setAside(file, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()), t.vouched(file))
+		return nil, t.trouble.setAside(file, archive.Entry{Size: size}, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()), t.vouched(file))
 	}
 	// Some servers send their headers at once, and then look for the file.
 	first := make([]byte, min(length, 1))

@@ -75,7 +75,7 @@ func (t *trees) suspect(file *api.File, tree *content.Tree) {
 	t.spool.drop(key(file))
 	if tree.Check() != nil {
 		_ = os.Remove(t.path(file)) // or the next read finds the damage again
-	} else if t.trouble.standing(file) == nil {
+	} else if t.trouble.standing(file).err == nil {
 		t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
 	}
 }
@@ -90,8 +90,8 @@ func (t *trees) open(ctx context.Context, file *api.File, req content.Request, o
 				return p.tree, io.NopCloser(nil), nil
 			}
 		}
-		if err := t.trouble.standing(file); err != nil {
-			return nil, nil, err
+		if v := t.trouble.standing(file); v.err != nil && !t.changedSince(ctx, file, v.of) {
+			return nil, nil, v.err
 		}
 		prepare := t.make // a replica that has been set aside must be read whole to be cleared
 		if !t.trouble.doubts(file) {
@@ -102,6 +102,12 @@ func (t *trees) open(ctx context.Context, file *api.File, req content.Request, o
 		}
 		p = t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return prepare(p, file) })
 	}
+}
+
+// changedSince reports whether the archive shows another replica than the one that was set aside.
+func (t *trees) changedSince(ctx context.Context, file *api.File, was archive.Entry) bool {
+	now, err := t.look(ctx, file.GetPath())
+	return err == nil && (now.Size != was.Size || was.Stamp != 0 && !now.Same(was))
 }
 
 func (t *trees) borrowOrMake(p *preparation, file *api.File) (*content.Tree, error) {
@@ -185,7 +191,7 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 			go t.peers.offer(t.life, file)
 			return r.tree, nil
 		case repeated:
-			return nil, t.trouble.setAside(file, fault, file.Adler32 == nil || t.vouched(file))
+			return nil, t.trouble.setAside(file, listed, fault, file.Adler32 == nil || t.vouched(file))
 		}
 	}
 	return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in %d readings of %q", len(earlier), file.GetPath()))

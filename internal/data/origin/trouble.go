@@ -7,11 +7,12 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/origin/archive"
 	"example.org/tess/internal/platform/node"
 )
 
 const (
-	// A replica that was set aside is refused unread for this many leases, and then gets another look.
+	// A replica that was set aside is refused unread for this many leases, or until its archive shows that it has changed.
 	asideLeases = 5
 	// It is reported until it is found good, or has not been asked for in this many.
 	reportLeases = 1440
@@ -25,6 +26,7 @@ type verdict struct {
 	at  time.Time
 	// unreported says that a user's list may be what is wrong.
 	unreported bool
+	of         archive.Entry // the replica as it was found, or only its size
 }
 
 // trouble is what an origin has found wrong. It is kept in memory only, since it can be found again.
@@ -59,24 +61,24 @@ func (t *trouble) asking() (ended func(answered bool)) {
 }
 
 // setAside returns the error that sends a cache to another origin.
-func (t *trouble) setAside(file *api.File, fault string, report bool) error {
+func (t *trouble) setAside(file *api.File, as archive.Entry, fault string, report bool) error {
 	t.node.Log.Warn("set a replica aside", "path", file.GetPath(), "fault", fault)
 	err := fmt.Errorf("%q at origin %s %s: %w", file.GetPath(), t.node.Name, fault, content.ErrUnavailable)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.aside) < mostAside {
-		t.aside[key(file)] = verdict{err, time.Now(), !report}
+		t.aside[key(file)] = verdict{err, time.Now(), !report, as}
 	}
 	return err
 }
 
-func (t *trouble) standing(file *api.File) error {
+func (t *trouble) standing(file *api.File) verdict {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if v, ok := t.aside[key(file)]; ok && time.Since(v.at) < asideLeases*t.node.Directory().Lease() {
-		return v.err
+		return v
 	}
-	return nil
+	return verdict{}
 }
 
 // doubts reports whether a replica has been set aside, and not found good since.
