@@ -97,3 +97,5 @@ These are tenths of the link's rate, every two seconds, in the fastest and slowe
 
 Every slow run falls to between 0.3 and 0.5, and then climbs by about a tenth in eight seconds. We take that to be one cache that is left with files, whose window was fitted to its share of the link and grows slowly. The caches were not watched one by one.
 The mend would be a window that grows faster while the link has no queue. It was found too near the release to change how links are filled, and the test is as it was.
+
+That guess was wrong. The window was wide enough, and there were [too few connections](bugs/6105-too-few-connections.md).

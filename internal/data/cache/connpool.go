@@ -10,10 +10,23 @@ import (
 
 // A connection is added when each has this much asked of it: connStep for each that there is,
 // up to connFull, which is about what Linux lets one connection have in flight.
+//
+// After a loss, a connection on a long route takes many seconds to regain its rate. The window follows that rate, so it stays too small
+// to open another by steps. While the link is held back like that, the first connFew need only connHeld each.
 const (
 	connStep = 256 << 10
 	connFull = 3 << 20
+	connFew  = 8
+	connHeld = 128 << 10
 )
+
+// connLoad is what each of n connections must have asked of it before another is opened.
+func connLoad(n int, heldBack bool) int64 {
+	if heldBack && n < connFew {
+		return connHeld
+	}
+	return min(int64(n)*connStep, connFull)
+}
 
 // A connPool is the connections to one server. Each carries many runs at once, so it never waits
 // for its next request and TCP treats it as one long transfer. A slow one is given less.
@@ -33,14 +46,14 @@ type pooledConn struct {
 }
 
 // take picks the connection for a run. give must follow.
-func (p *connPool) take(bytes int64) *pooledConn {
+func (p *connPool) take(bytes int64, heldBack bool) *pooledConn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var least *pooledConn
 	if len(p.all) > 0 {
 		least = slices.MinFunc(p.all, func(a, b *pooledConn) int { return cmp.Compare(a.asked, b.asked) })
 	}
-	if least == nil || least.asked >= min(int64(len(p.all))*connStep, connFull) {
+	if least == nil || least.asked >= connLoad(len(p.all), heldBack) {
 		least = &pooledConn{}
 		least.client = p.open(least)
 		p.all = append(p.all, least)

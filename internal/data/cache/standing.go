@@ -48,6 +48,7 @@ func (c *Cache) watchStanding(ctx context.Context) error {
 		s.fetches.Note(c.node.Name, 0, now.Fetching.Since(last.Fetching))
 		d := c.node.Directory()
 		share := d.Region(c.node.Region).GetLinkBytesPerS() / float64(max(len(d.Servers(api.Role_ROLE_CACHE, c.node.Region)), 1))
+		c.link.setCap(d.Region(c.node.Region).GetLinkBytesPerS())
 		c.link.setAim(share, s.allowance.earn(time.Now(), c.link.received.Load(), now.Fetching.Rate(), share))
 		alone, reason := len(c.members.matching(present)) == 0, ""
 		switch c.Blocks.SetAlone(alone); {

@@ -169,7 +169,7 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 	server := u.source(f.Address)
 	server.runs.Add(1)
 	defer server.runs.Add(-1)
-	pooledConn := server.take(f.Count * content.BlockSize)
+	pooledConn := server.take(f.Count*content.BlockSize, u.link.heldBack())
 	defer func() { server.give(pooledConn, f.Count*content.BlockSize, ctx.Err() != nil) }()
 	stalled := stalledAfter * patience
 	if last {

@@ -38,6 +38,8 @@ const (
 	maxDelay = 500 * time.Millisecond
 	// The delay rises by this part of each longer one, and falls at once.
 	delayRise = 8
+	// A link is taken to have room while this cache gets less than this part of its cap.
+	roomBelow = 0.75
 	// The lag is a mean over about lagOver replies, of which none counts for more than maxLag.
 	lagOver, maxLag = 16, 2 * time.Second
 )
@@ -61,6 +63,7 @@ type link struct {
 	rate            float64          // bytes a second, lately
 	gain            float64
 	aim             float64 // bytes a second; see maxDelay
+	regionCap       float64 // bytes a second, or 0
 	delay           time.Duration
 	lag             time.Duration // from a run's turn until its request reaches the server, beyond what the cap and the route explain
 	// leastDelay is the shortest time that a run of this sample spent in queues, or -1.
@@ -143,6 +146,19 @@ func (l *link) setAim(share, use float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.aim = min(0.9*share, 2*use)
+}
+
+func (l *link) setCap(bytesPerS float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.regionCap = bytesPerS
+}
+
+// heldBack reports whether runs wait though the link has room.
+func (l *link) heldBack() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.urgent.waiting)+len(l.staging.waiting) > 0 && l.rate < roomBelow*l.regionCap
 }
 
 // stride says, in blocks, how to fetch for a reader.
