@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import io
 import itertools
 import json
 import os
@@ -16,7 +17,7 @@ import uproot
 from conftest import SIZES, running
 
 import tess
-from tess import parquet, skims
+from tess import parquet, schemas, skims
 from tess.command import Refusal
 
 pq = pytest.importorskip("pyarrow.parquet")
@@ -290,6 +291,37 @@ def test_a_pool_reads_missing_lists_of_records(grid):
 
     with tess.Pool(slots=1) as pool:
         assert [pool.map(total, "gaps", chunk_size=size).result() for size in (900, 400)] == [2400, 2400]
+
+
+@both
+def test_jobs_whose_files_differ_are_refused(grid, name):
+    def typed(events):
+        return {"x": ak.values_astype(events.number, "i4" if events.number[0] else "f4")}
+
+    def more(events):
+        return {"x": events.number} | ({"y": events.number} if events.number[0] else {})
+
+    for fn, cause in ((typed, "x is float32 in job .* and int32 in job"), (more, "y is int.* and absent in job")):
+        skim = tess.map(fn, "tree", write=name, files_per_job=1, entries_per_step=5000)
+        with pytest.raises(tess.TaskFailed, match=cause):
+            skim.result()
+
+
+def test_parquet_files_may_differ_in_what_is_missing():
+    def shapes(answer):
+        return frozenset([skims.spool(io.BytesIO(), dict, skims.split(answer, 1, "s.parquet")[0])])
+
+    answers = [
+        {"w": [1.5], "Jet": [[]]},
+        {"w": [None, 2.5], "Jet": [[{"pt": 1.5}], None]},
+        {"w": [None], "Jet": [[{"pt": None}]]},
+        {"w": np.zeros(0, "i4")},
+    ]
+    jobs = {shapes(answer): str(job) for job, answer in enumerate(answers)}
+    assert not schemas.difference("s.parquet", jobs)
+    assert "Jet.pt is var * float64 in job 1 and var * int64 in job 9" in schemas.difference(
+        "s.parquet", jobs | {shapes({"w": [1.5], "Jet": [[{"pt": 1}]]}): "9"}
+    )
 
 
 def test_usage():

@@ -161,6 +161,7 @@ class Caller:
         self, work: parcel.Work, members: dict[str, bytes], check: bool | float, serve: Callable[..., object]
     ) -> Connection:
         """A number for `check` also asks to be told if not all witnesses are repeated."""
+        self.writes = work.writes
         self._work, self._members, self._seconds, self._insists = work, members, seconds_of(check), check is not True
         try:
             self._files = SentFiles(self._send)

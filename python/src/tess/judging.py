@@ -13,8 +13,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from tess import checking, forks, results, skims
+from tess import checking, forks, results, schemas, skims
 from tess.command import Error, Unavailable, run
+from tess.task import result_names
 from tess.witness import Evidence
 
 _BEAT = 20  # seconds between two signs of life; see queue.JudgeSilence
@@ -84,7 +85,7 @@ def has_no_record(error: Error) -> bool:
 
 
 def _find(task: int, caller: checking.Caller) -> checking.Verdict:
-    evidence = Evidence()
+    evidence, shapes = Evidence(), dict[str, dict[frozenset[skims.Shape], str]]()
     with tempfile.TemporaryDirectory() as folder:
         try:
             run("get", "--partial", "--allow-equal-inputs", f"--glob={skims.RECORD}", "--", str(task), folder)
@@ -95,12 +96,15 @@ def _find(task: int, caller: checking.Caller) -> checking.Verdict:
         manifest = json.loads(Path(folder, "manifest.json").read_bytes())
         if lost := [job for job in manifest["missing"] if job["state"] == "committed"]:
             return checking.Verdict(unmade=f"job {task}.{lost[0]['job']} has no record, since {lost[0]['reason']}")
-        for job in manifest["jobs"]:
+        for job, sample in zip(manifest["jobs"], result_names(manifest["jobs"]), strict=True):
             if (path := Path(folder, str(job["job"]), skims.RECORD)).exists():
                 results.parts(path, caller.classes, own := Evidence())
                 own.witnesses = [one._replace(job=job["job"]) for one in own.witnesses]
                 evidence.add(own)
+                shapes.setdefault(sample, {}).setdefault(frozenset(own.shapes), f"{task}.{job['job']}")
     if wrong := checking.lacking(evidence, caller.unseen(evidence.lacks), caller.variables):
+        return checking.Verdict(wrong)
+    for wrong in filter(None, (schemas.difference(caller.writes, some) for some in shapes.values())):
         return checking.Verdict(wrong)
     jobs = {job["job"]: job for job in manifest["jobs"]}
     for turn in range(_TRIES):

@@ -53,6 +53,13 @@ def _counters(layout: Any, declared: Mapping[str, str], prefix: str = "") -> Ite
             yield name, declared[name] if layout.has_field(declared.get(name, "")) else f"n{name}"
 
 
+def describe(common: Any, declared: Mapping[str, str]) -> dict[str, str]:
+    """Return the type of each branch, with its counter."""
+    counters = dict(_counters(common.layout, declared))
+    kinds = {name: str(column.form.type) for name, column in _columns(common, counters).items()}
+    return {name: kind.replace("var", counters.get(name, ""), 1) for name, kind in kinds.items()}
+
+
 def _check_names(names: list[str]) -> None:
     for name, count in Counter(names).items():
         if count > 1:

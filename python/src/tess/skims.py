@@ -13,9 +13,9 @@ import itertools
 import pickle
 import re
 import sys
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import IO, Any, NamedTuple
+from typing import IO, Any, NamedTuple, TypeAlias
 
 from tess import joins
 from tess.command import Refusal, UsageError
@@ -210,16 +210,26 @@ class _Head(NamedTuple):
     sizes: dict[str, int]
     counters: Mapping[str, str]  # of the input's lists
 
+    def shape(self) -> "Shape":
+        return self.form, self.entries > 0, frozenset(self.counters.items())
 
-def spool(file: IO[bytes], counters: Callable[[], Mapping[str, str]], events: Any) -> None:
+
+Shape: TypeAlias = tuple[str, bool, frozenset[tuple[str, str]]]
+"""All that a range contributes to its file's layout: its form, whether it has events, and its input's counters."""
+
+
+def spool(file: IO[bytes], counters: Callable[[], Mapping[str, str]], events: Any) -> Shape | None:
     import awkward as ak
     import cramjam  # which uproot needs too
 
-    if events is not None and events.fields:
-        form, entries, buffers = ak.to_buffers(events)
-        packed = {key: cramjam.lz4.compress_block(one.tobytes()) for key, one in buffers.items()}
-        pickle.dump((form.to_json(), entries, {key: len(one) for key, one in packed.items()}, counters()), file)
-        file.writelines(memoryview(one) for one in packed.values())
+    if events is None or not events.fields:
+        return None
+    form, entries, buffers = ak.to_buffers(events)
+    packed = {key: cramjam.lz4.compress_block(one.tobytes()) for key, one in buffers.items()}
+    head = _Head(form.to_json(), entries, {key: len(one) for key, one in packed.items()}, counters())
+    pickle.dump(tuple(head), file)
+    file.writelines(memoryview(one) for one in packed.values())
+    return head.shape()
 
 
 def _heads(parts: Sequence[Path]) -> Iterator[tuple[_Head, IO[bytes]]]:
@@ -238,14 +248,14 @@ def _is_vague(kind: Any) -> bool:
     return type(kind).__name__ == "UnknownType" if inner is None else any(map(_is_vague, inner))
 
 
-def _common(parts: Sequence[Path]) -> Any:
+def common_type(shapes: Collection[Shape]) -> Any:
     """Return no events, of a type that holds those of all ranges. An empty range's counts only if all are empty."""
     import awkward as ak
 
-    heads = dict.fromkeys((head.form, head.entries > 0) for head, _ in _heads(parts))
-    forms = [form for form, has_any in heads if has_any] or [form for form, _ in heads][:1]
+    filled = [*dict.fromkeys(form for form, has_any, _ in shapes if has_any)]
+    forms = filled or sorted(form for form, _, _ in shapes)[:1]
     kinds = [ak.Array(ak.forms.from_json(form).length_zero_array()) for form in forms]
-    is_guess = not any(has_any for _, has_any in heads) and any(_is_vague(kind.type.content) for kind in kinds)
+    is_guess = not filled and any(_is_vague(kind.type.content) for kind in kinds)
     if is_guess:  # which hadd would take for the other files' type too
         return None
     common = {field: kinds[0][field] for field in kinds[0].fields} if kinds else {}
@@ -258,6 +268,10 @@ def _common(parts: Sequence[Path]) -> Any:
                 one, other = before.type.content, kind[field].type.content
                 raise Refusal(f"the column {field} is {one} in one range and {other} in another: give it one type")
     return ak.Array(common) if common else None
+
+
+def common_counters(shapes: Collection[Shape]) -> dict[str, str]:
+    return dict(frozenset.intersection(*(counters for _, _, counters in shapes))) if shapes else {}
 
 
 def _joined(key: str, pieces: list[Any]) -> Any:
@@ -327,12 +341,11 @@ def write(output: Path, parts: Sequence[Path], tree: str) -> None:
     def groups() -> Iterator[Any]:
         return (ak.concatenate(group) if len(group) > 1 else group[0] for group in _groups(_ranges(parts, common)))
 
-    common = _common(parts)
+    common = common_type(shapes := dict.fromkeys(head.shape() for head, _ in _heads(parts)))
     if output.suffix == ".root":
         from tess import rootwriter
 
-        declared = [set(head.counters.items()) for head, _ in _heads(parts)] or [set()]
-        rootwriter.write(output, tree, common, dict(set.intersection(*declared)), groups)
+        rootwriter.write(output, tree, common, common_counters(shapes), groups)
     else:
         from tess import parquetwriter
 

@@ -70,6 +70,7 @@ class Evidence:
     optional: set[str] = field(default_factory=set)  # the optional columns,
     columns: set[str] = field(default_factory=set)  # and those of them that some file had
     faults: set[str] = field(default_factory=set)  # why the value is wrong
+    shapes: set[Any] = field(default_factory=set)  # of a skim's ranges, as in skims.Shape
     rule: Any = None  # as in joins.Part
 
     def add(self, other: "Evidence") -> None:

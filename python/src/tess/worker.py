@@ -20,7 +20,7 @@ from dataclasses import replace
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import TracebackType
-from typing import Any
+from typing import IO, Any
 from urllib.parse import unquote
 
 from tess import chunk, comparing, joins, keys, parcel, reading, receiving, results, skims, witness
@@ -206,12 +206,16 @@ class _Mapper:
             ]
             try:
                 with (self._folder / self._work.writes).open("wb") if self._work.writes else nullcontext() as spool:
-                    self._keep = functools.partial(skims.spool, spool, self._reader.counters) if spool else id
+                    self._keep = functools.partial(self._spool, spool, evidence) if spool else id
                     answers = self._answers(url, int(first), int(last), evidence)
                     _write(self._folder / output, self._got, answers, evidence)
             except Exception:
                 print(f"In entries {first} to {last} of {name}:", file=sys.stderr)
                 raise
+
+    def _spool(self, file: IO[bytes], evidence: Evidence, events: Any) -> None:
+        if shape := skims.spool(file, self._reader.counters, events):
+            evidence.shapes.add(shape)
 
     def _answers(self, url: str, first: int, last: int, evidence: Evidence) -> Iterator[joins.Part]:
         friends = {name: (self._step.inputs[name], tree) for name, tree in self._trees.items()}
