@@ -171,3 +171,30 @@ func TestAClusterIsNotBelievedThatATasksFolderIsFree(t *testing.T) {
 	g.Run("export", "--cancel", first, "disk:skim")
 	g.Run("export", second, "disk:skim")
 }
+
+// Bug 8202.
+func TestOutputsThatWereDroppedSinceABackupAreFoundAtTheirDestination(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	g.makeDurable()
+	url, shut := shutDav(t, t.TempDir())
+	must(0, g.moveTo(t.Context(), url))
+	task := g.submit(someFiles+"; test {job} = 0 || sleep 1000", "--count", "2", "--deliver", "disk:skim", "--drop-copies")
+	g.comesToSay("1 of 2 jobs", "why", task)
+	g.Run("admin", "backup", "b")
+	shut.Store("")
+	g.comesToSay("1 job delivered", "why", task)
+	g.Eventually("the copies to go", func() bool { return g.storesUse() < 70000 })
+
+	shut.Store("/") // until the stores have lifted their tombstones, which the check then shows
+	members := named(g.Grid, "matchmaker")
+	wipe(t, g.Grid, members...)
+	g.Run(restoreInto(g.Grid, "b", "--backup-only")...)
+	startNodes(t, g.Grid, members...)
+	g.comesToSay("run them again", "grid", "--check")
+	shut.Store("")
+	g.comesToSay("1 job delivered", "why", task)
+	g.comesToPass()
+	g.Run("cancel", task)
+	must(os.Stat(g.fetch(task, "--partial") + "/0/run"))
+}

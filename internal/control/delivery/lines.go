@@ -60,10 +60,11 @@ func (p *planner) offer(loads []*load) {
 	for _, l := range loads {
 		order, err := l.flow.order()
 		stores := carriers(order.GetDestination(), l.holders, live, l.tried)
+		spent := len(stores) == 0 || len(l.tried) == mostTries
 		switch {
-		case len(l.holders) == 0:
+		case len(l.holders) == 0 && (spent || !order.GetSoleCopy()): // or else a store looks in the folder itself
 			err = errUnheld
-		case len(stores) == 0 || len(l.tried) == mostTries:
+		case spent:
 			err = cmp.Or(l.err, errNoCarrier)
 		}
 		if err != nil {

@@ -223,7 +223,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 	}
 	head := func() (*parcel.Manifest, error) { return fetchHead(from, id.Hash) }
 	region := t.node.Region // whose link it crosses
-	if object, openErr := t.shelf.Open(ctx, id); openErr == nil {
+	if object, openErr := t.open(ctx, id, c); openErr == nil {
 		defer object.Close()
 		defer func() {
 			if errors.Is(err, parcel.ErrCorrupt) {
@@ -285,6 +285,19 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 	}
 	t.delivered.Add(float64(m.FileBytes()))
 	return names, nil
+}
+
+// open turns to the destination for an object that no store is known to have, even without a tombstone. A restore forgets the drops
+// that followed its backup, and reading the object back has that one logged again. Its absence there says nothing, since its holders may be down.
+func (t *trip) open(ctx context.Context, id storeclient.ID, c *api.Consignment) (Object, error) {
+	object, err := t.shelf.Open(ctx, id)
+	if err == nil || len(c.GetHolders()) > 0 || !t.order.GetSoleCopy() {
+		return object, err
+	}
+	if _, object, err = t.Recall(ctx, id.Key); err != nil {
+		return object, errors.New(err.Error())
+	}
+	return object, nil
 }
 
 // fetchHead asks for little at first, since all that is asked of another store crosses the link.
