@@ -176,6 +176,7 @@ const (
 	Cause_CAUSE_LOST              Cause = 18
 	Cause_CAUSE_REPEATED          Cause = 19 // SYSTEM_FAULT: its program failed again where it had before, having gone back there while the other machines were busy
 	Cause_CAUSE_OUTRUN            Cause = 20 // STOPPED: another attempt of the same steps finished first, or was left to finish them
+	Cause_CAUSE_BARRED            Cause = 21 // SYSTEM_FAULT: its site kept the program from an address
 )
 
 // Enum value maps for Cause.
@@ -202,6 +203,7 @@ var (
 		18: "CAUSE_LOST",
 		19: "CAUSE_REPEATED",
 		20: "CAUSE_OUTRUN",
+		21: "CAUSE_BARRED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -225,6 +227,7 @@ var (
 		"CAUSE_LOST":              18,
 		"CAUSE_REPEATED":          19,
 		"CAUSE_OUTRUN":            20,
+		"CAUSE_BARRED":            21,
 	}
 )
 
@@ -4180,7 +4183,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\fOUTCOME_LOST\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_STOPPED\x10\n" +
 	"\x12\x16\n" +
-	"\x12OUTCOME_PIECE_DONE\x10\v*\xc5\x03\n" +
+	"\x12OUTCOME_PIECE_DONE\x10\v*\xd7\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_MACHINE\x10\x01\x12\x15\n" +
@@ -4205,7 +4208,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"CAUSE_LOST\x10\x12\x12\x12\n" +
 	"\x0eCAUSE_REPEATED\x10\x13\x12\x10\n" +
-	"\fCAUSE_OUTRUN\x10\x14*H\n" +
+	"\fCAUSE_OUTRUN\x10\x14\x12\x10\n" +
+	"\fCAUSE_BARRED\x10\x15*H\n" +
 	"\x05Fault\x12\x15\n" +
 	"\x11FAULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFAULT_MACHINE\x10\x01\x12\x15\n" +

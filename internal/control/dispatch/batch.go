@@ -155,6 +155,9 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	}
 	if a.cause = retry.CauseOf(report); a.cause != api.Cause_CAUSE_UNSPECIFIED {
 		op.Cause, op.Unheard = a.cause, a.cause == api.Cause_CAUSE_LOST
+		if a.cause == api.Cause_CAUSE_BARRED && !r.Known(queue.Mended) {
+			op.Cause = api.Cause_CAUSE_GRID // as release 0.9 reads it
+		}
 		if report.GetUsage().GetSaves() > 0 {
 			past := r.past(a)
 			op.Regained = past != nil && past.Regained(report.GetUsage())

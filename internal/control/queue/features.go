@@ -1,6 +1,10 @@
 package queue
 
-import "slices"
+import (
+	"slices"
+
+	"example.org/tess/api"
+)
 
 // A member stops at a command that it does not know, and ignores such a field. Members are upgraded one at a time, so a
 // leader holds back what a release adds to the log until all know it. Each reports the last addition that it knows.
@@ -31,6 +35,7 @@ func (q *Queue) Needed() uint32 {
 // past09 reports whether release 0.9 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past09() bool {
 	return c.GetVersion() == formatPast09 || c.rereads() ||
+		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetCause() == api.Cause_CAUSE_BARRED }) ||
 		c.GetJudge() != nil || c.GetSubmit().GetInfo().GetSpec().GetNeedsVerdict()
 }
 

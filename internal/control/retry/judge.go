@@ -34,7 +34,7 @@ func Recast(r *api.Report, c api.Cause, reason string) *api.Report {
 // Doubtful reports whether Judge or Outwaited may change a report, so that the past need not be read for any other.
 func Doubtful(r *api.Report) bool {
 	c := CauseOf(r)
-	return c == api.Cause_CAUSE_UNEXPLAINED || c == api.Cause_CAUSE_OUT_OF_TIME || c == api.Cause_CAUSE_PROGRAM || ranNothing(r)
+	return c == api.Cause_CAUSE_UNEXPLAINED || c == api.Cause_CAUSE_OUT_OF_TIME || c == api.Cause_CAUSE_PROGRAM || c == api.Cause_CAUSE_BARRED || ranNothing(r)
 }
 
 // Judge returns the report to log for a live attempt: its pilot's, unless the past puts the blame elsewhere.
@@ -50,6 +50,8 @@ func (p *Past) Judge(r *api.Report) *api.Report {
 		r.Usage.FailedEnd = r.GetUsage().GetNextStep() + 1
 	case c == api.Cause_CAUSE_PROGRAM && p.Returned && p.ReturnLeases() > 0 && p.failedAtSite(p.attempt(r.GetId())):
 		return Recast(r, api.Cause_CAUSE_REPEATED, fmt.Sprintf("%.900s; it had failed at that site before, so it keeps its try for another machine", r.GetReason()))
+	case c == api.Cause_CAUSE_BARRED && (p.count(c) >= rules[c].times || p.wasBarred(p.attempt(r.GetId()))):
+		return Recast(r, api.Cause_CAUSE_PROGRAM, fmt.Sprintf("%.900s; no machine without that bar has taken the job", r.GetReason()))
 	case c == api.Cause_CAUSE_UNEXPLAINED && r.GetUsage().GetSavedS() <= p.SavedS:
 		if faults := p.faultsSinceSave(); faults >= rules[c].times {
 			return Recast(r, api.Cause_CAUSE_PROGRAM, fmt.Sprintf("%s (%d earlier attempts got no further)", r.GetReason(), faults))
@@ -95,6 +97,11 @@ func (p *Past) ranOutElsewhere(here *api.Attempt) bool {
 
 func (p *Past) failedAtSite(here *api.Attempt) bool {
 	return slices.ContainsFunc(p.Avoided(), func(a *api.Attempt) bool { return a.GetSite() == here.GetSite() })
+}
+
+// wasBarred reports whether the job is back on a pilot that has barred it, where it goes only if there is no other.
+func (p *Past) wasBarred(here *api.Attempt) bool {
+	return slices.ContainsFunc(p.Own, func(a *api.Attempt) bool { return CauseOf(a) == api.Cause_CAUSE_BARRED && placeOf(a) == placeOf(here) })
 }
 
 func (p *Past) faultsSinceSave() (faults int) {

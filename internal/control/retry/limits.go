@@ -80,8 +80,8 @@ func (p *Past) FinalOnReach(attempt uint32) bool {
 // if it may not. It may only where the worst that can follow is another failure of its program, which then costs no try.
 func (p *Past) ReturnLeases() float32 {
 	avoided, repeats := p.Avoided(), p.count(api.Cause_CAUSE_REPEATED)
-	risky := func(a *api.Attempt) bool { // as a machine is that is faulty, is cut off, or may hang its jobs
-		return BlameOf(a) >= IfShared || passedOn(a) || CauseOf(a) == api.Cause_CAUSE_OUT_OF_TIME
+	risky := func(a *api.Attempt) bool { // as a machine is that is faulty, is cut off, may hang its jobs, or would only bar it again
+		return BlameOf(a) >= IfShared || passedOn(a) || CauseOf(a) == api.Cause_CAUSE_OUT_OF_TIME || CauseOf(a) == api.Cause_CAUSE_BARRED
 	}
 	if len(avoided) == 0 || repeats >= rules[api.Cause_CAUSE_REPEATED].times || slices.ContainsFunc(avoided, risky) ||
 		p.MaySkip && p.Tries >= Tries-1 { // that machine would leave steps out

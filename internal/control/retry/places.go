@@ -12,6 +12,8 @@ func Place(site, host, pilot string) spec.Place {
 	return spec.Place{Host: site + "/" + host, Pilot: pilot}
 }
 
+func placeOf(a *api.Attempt) spec.Place { return Place(a.GetSite(), a.GetHost(), a.GetPilot()) }
+
 // lossesToShun is how often a piece is lost on one host before it keeps away. A loss is no machine's fault, but one whose pilot
 // starts and dies again and again always has free slots, and would otherwise use up all the losses that a job may have.
 const lossesToShun = 5
@@ -23,7 +25,7 @@ func (p *Past) Steer(u *spec.Job) {
 	u.Avoid, u.Outgrew, u.Lost, u.Preempted, u.Starved, u.Interrupted = nil, 0, nil, 0, false, len(p.Own)
 	raised, final := false, p.FinalOnReach(u.ID.Attempt)
 	for _, a := range p.Avoided() {
-		at, late := Place(a.GetSite(), a.GetHost(), a.GetPilot()), CauseOf(a) == api.Cause_CAUSE_OUT_OF_TIME
+		at, late := placeOf(a), CauseOf(a) == api.Cause_CAUSE_OUT_OF_TIME
 		switch place := ruleOf(a).place; {
 		case CauseOf(a) == api.Cause_CAUSE_REPEATED && slices.Contains(u.Avoid[u.Outgrew:], at): // which says no more of its site
 		case place == missed && !final: // or one more miss would give its progress up
@@ -39,7 +41,7 @@ func (p *Past) Steer(u *spec.Job) {
 	for _, a := range p.Own {
 		r := ruleOf(a)
 		if CauseOf(a) == api.Cause_CAUSE_LOST {
-			at := Place(a.GetSite(), a.GetHost(), a.GetPilot())
+			at := placeOf(a)
 			if losses[at.Host]++; losses[at.Host] == lossesToShun {
 				u.Avoid = append(u.Avoid, at)
 			}
@@ -47,7 +49,7 @@ func (p *Past) Steer(u *spec.Job) {
 		if r.outcome == api.Outcome_OUTCOME_STOPPED {
 			u.Preempted++
 			if r.place == missed { // no region is told to fetch software, so only trying shows which can
-				misses = append(misses, Place(a.GetSite(), a.GetHost(), a.GetPilot()))
+				misses = append(misses, placeOf(a))
 			}
 		}
 		if !u.Saves && r.job != aTry && !a.GetOutlived() {
@@ -55,10 +57,26 @@ func (p *Past) Steer(u *spec.Job) {
 		}
 		u.Starved = u.Starved || CauseOf(a) == api.Cause_CAUSE_STARVED
 	}
-	u.Avoid, u.Missed = append(u.Avoid, misses...), len(misses)
+	u.Avoid, u.Missed = slices.Concat(u.Avoid, p.shunnedSites(), misses), len(misses)
 	if n := len(p.Own); n > 0 && p.Own[n-1].GetUsage().GetUnsaved() != "" {
 		u.Saves = false // it went on with no saves kept, and may again
 	}
+}
+
+// shunnedSites are those that come after every other: each that has barred the job, and one that has had all its tries but the last.
+// A site that fails jobs at once always has free slots, and would otherwise use up the tries of a job that runs well elsewhere.
+func (p *Past) shunnedSites() (sites []spec.Place) {
+	tries := map[string]int{}
+	for _, a := range p.Avoided() {
+		if CauseOf(a) == api.Cause_CAUSE_PROGRAM {
+			tries[a.GetSite()]++
+		}
+		whole := spec.WholeSite(a.GetSite())
+		if (CauseOf(a) == api.Cause_CAUSE_BARRED || tries[a.GetSite()] >= Tries-1) && !slices.Contains(sites, whole) {
+			sites = append(sites, whole)
+		}
+	}
+	return sites
 }
 
 // failures returns the attempts that failed while they had the piece's first step, as pieces that it was cut from did, oldest first.

@@ -61,6 +61,8 @@ var rules = [...]rule{ //nolint:gochecknoglobals // a constant table
 	api.Cause_CAUSE_PASSED_ON: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, IfDisproved, failed, 0},
 	// Then the job waits for the other machine. It goes back at no risk, so that a passing failure need not wait for a full region.
 	api.Cause_CAUSE_REPEATED: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, IfDisproved, failed, 2},
+	// Its whole site is shunned. After so many, or back on a pilot that has barred it, no site will have it, and that costs a try.
+	api.Cause_CAUSE_BARRED: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, Blameless, failed, 20},
 	// That is for each step.
 	api.Cause_CAUSE_SPARED: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, IfDisproved, failed, 1},
 

@@ -3,6 +3,7 @@ package retry
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,9 +82,12 @@ func next(l *Ledger, here *api.Attempt) string {
 		}
 		say(len(places) > 0, "%s%s", what, strings.Repeat(" ...", min(max(len(places)-3, 0), 1)))
 	}
+	shunsSite := slices.Contains(u.Avoid, spec.WholeSite(""))
+	u.Avoid = slices.DeleteFunc(u.Avoid, func(at spec.Place) bool { return at == spec.WholeSite("") })
 	list("outgrew", u.Avoid[:u.Outgrew])
 	list("failed at", u.Avoid[u.Outgrew:len(u.Avoid)-u.Missed])
 	list("missed at", u.Avoid[len(u.Avoid)-u.Missed:])
+	say(shunsSite, "prefers another site")
 	say(l.MemoryRaises+l.TimeRaises+l.DiskRaises > 0, "memory x%d, time x%d, disk x%d", 1<<l.MemoryRaises, 1<<l.TimeRaises, 1<<l.DiskRaises)
 	say(p.ReturnLeases() > 0, "may return after %v leases", p.ReturnLeases())
 	say(u.Starved, "waits for all its inputs")

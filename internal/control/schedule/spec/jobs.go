@@ -113,6 +113,9 @@ type Saving struct {
 // Place names a pilot and its machine.
 type Place struct{ Host, Pilot string }
 
+// WholeSite stands for every place of a site, among those to avoid.
+func WholeSite(site string) Place { return Place{Host: site} }
+
 // Site is the part of Host before a slash.
 func (p Place) Site() string {
 	site, _, _ := strings.Cut(p.Host, "/")

@@ -20,7 +20,7 @@ const (
 	sameHost
 	outgrownPilot
 	outgrownHost
-	badSite // another host of a site where it has failed siteFailures times
+	badSite // another host of a site where it has failed siteFailures times, or that it avoids as a whole
 	otherHost
 )
 
@@ -40,6 +40,8 @@ func (j *Job) novelty(at spec.Place) Novelty {
 		return outgrownPilot
 	case slices.ContainsFunc(outgrown, onHost):
 		return outgrownHost
+	case slices.Contains(failed, spec.WholeSite(at.Site())):
+		return badSite
 	case len(j.Avoid) < siteFailures:
 		return otherHost
 	}
