@@ -5,7 +5,7 @@
 //   - An image is taken while every thread is held still, and has the processes, their memory, their open files and the writable folders.
 //   - Only state that is on a list is saved. A system call that is not on the list in calls.go, or an open file or a mapping of
 //     an unknown kind, declines the save. The program goes on unharmed, and the caller tries again later.
-//   - A resume is refused on another Class of machine, or if a file that the program has used outside its own folders differs.
+//   - A resume is refused on another Class of machine, or if a file or a name that the program has used outside its own folders differs.
 //   - No clock moves while the program is held or away. One that cannot be made to stand still ends saving when it is read,
 //     and if a gap has been hidden by then, the run is Exposed and must start again.
 //
@@ -16,6 +16,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -24,12 +25,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Possible returns why this machine cannot save, if it cannot. Linux 5.13 is the first to tell a tracer of restartable sequences.
+func Possible() error {
+	var kernel unix.Utsname
+	_ = unix.Uname(&kernel) // a failure leaves version 0
+	return possibleOn(runtime.GOARCH, unix.ByteSliceToString(kernel.Release[:]))
+}
+
+func possibleOn(arch, release string) error {
+	var major, minor int
+	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor) // likewise
+	switch {
+	case arch != "amd64":
+		return errors.New("only programs of amd64 can be saved")
+	case major < 5 || major == 5 && minor < 13:
+		return fmt.Errorf("saving needs Linux 5.13, and this machine has %s", release)
+	}
+	return nil
+}
+
 // Class names the machines that can resume each other's images: those with so many of one processor, and one series of Linux.
 // It is empty on a machine that cannot save.
 func Class() string {
 	var kernel unix.Utsname
 	processors, err := os.ReadFile("/proc/cpuinfo")
-	if runtime.GOARCH != "amd64" || err != nil || unix.Uname(&kernel) != nil {
+	if Possible() != nil || err != nil || unix.Uname(&kernel) != nil {
 		return ""
 	}
 	possible, _ := os.ReadFile("/sys/devices/system/cpu/possible") // by which programs size their tables

@@ -3,10 +3,8 @@
 package autosave
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
@@ -36,7 +34,8 @@ func harmless() []uint64 {
 		unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_LSEEK, unix.SYS_LSETXATTR, unix.SYS_MADVISE, unix.SYS_MBIND,
 		unix.SYS_MEMFD_CREATE, unix.SYS_MINCORE, unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_MKNOD, unix.SYS_MKNODAT, unix.SYS_MLOCK, unix.SYS_MLOCK2,
 		unix.SYS_MLOCKALL, unix.SYS_MMAP, unix.SYS_MOVE_PAGES, unix.SYS_MPROTECT, unix.SYS_MREMAP, unix.SYS_MSEAL, unix.SYS_MSYNC, unix.SYS_MUNLOCK,
-		unix.SYS_MUNLOCKALL, unix.SYS_MUNMAP, unix.SYS_NANOSLEEP, unix.SYS_PAUSE, unix.SYS_PIDFD_OPEN, unix.SYS_PIDFD_SEND_SIGNAL, unix.SYS_PIPE,
+		unix.SYS_MUNLOCKALL, unix.SYS_MUNMAP, unix.SYS_NANOSLEEP, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2,
+		unix.SYS_PAUSE, unix.SYS_PIDFD_OPEN, unix.SYS_PIDFD_SEND_SIGNAL, unix.SYS_PIPE,
 		unix.SYS_PIPE2, unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_PSELECT6, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
 		unix.SYS_READAHEAD, unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_RECVFROM, unix.SYS_RECVMMSG, unix.SYS_RECVMSG, unix.SYS_REMOVEXATTR,
 		unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_RESTART_SYSCALL, unix.SYS_RMDIR, unix.SYS_RSEQ, unix.SYS_RT_SIGPENDING,
@@ -95,9 +94,6 @@ var handlers = sync.OnceValue(func() map[uint64]handler {
 	for _, command := range []uint32{futexLock, futexWait, futexRequeue, futexLock2} {
 		futexes = append(futexes, tests(seccomp.Masked(1, futexCommand, command), not(is(3, 0))))
 	}
-	opens := func(path int) handler {
-		return handler{leave: func(k *Keeper, c *trace.Call, fd int64) { k.opened(c, path, fd) }}.in()
-	}
 	clockIn := func(arg int) func(*trace.Call) (int32, bool) {
 		return func(c *trace.Call) (int32, bool) { return int32(c.Args[arg]), true }
 	}
@@ -119,8 +115,8 @@ var handlers = sync.OnceValue(func() map[uint64]handler {
 		unix.SYS_TIMER_SETTIME:   deadline(2, 2, timerClock).in(tests(has(1, unix.TIMER_ABSTIME))),
 		unix.SYS_TIMERFD_SETTIME: deadline(2, 2, timerFileClock).in(tests(has(1, unix.TIMER_ABSTIME))),
 
-		unix.SYS_UNAME: whenMoved((*Keeper).tellsName), unix.SYS_SCHED_GETAFFINITY: whenMoved((*Keeper).tellsCores),
-		unix.SYS_SCHED_SETAFFINITY: {enter: (*Keeper).pins},
+		unix.SYS_UNAME: whenMoved((*Keeper).tellsName), unix.SYS_SCHED_GETAFFINITY: whenMoved((*Keeper).tellsCores).in(),
+		unix.SYS_SCHED_SETAFFINITY: handler{enter: (*Keeper).pins}.in(),
 
 		unix.SYS_ADJTIMEX:        exposes("has called adjtimex"),
 		unix.SYS_CLOCK_ADJTIME:   exposes("has called adjtimex"),
@@ -137,7 +133,6 @@ var handlers = sync.OnceValue(func() map[uint64]handler {
 		unix.SYS_UTIMENSAT: handler{enter: (*Keeper).setsDates, always: true, leave: func(_ *Keeper, c *trace.Call, _ int64) { c.SetArgument(2, c.Args[2]) }}.in(),
 		unix.SYS_UTIME:     setsDatesCoarsely(1, 1).in(), unix.SYS_UTIMES: setsDatesCoarsely(1, 2).in(), unix.SYS_FUTIMESAT: setsDatesCoarsely(2, 2).in(),
 
-		unix.SYS_OPEN: opens(0), unix.SYS_OPENAT: opens(1), unix.SYS_OPENAT2: opens(1),
 		unix.SYS_SENDFILE: reads(1).in(),
 
 		unix.SYS_RT_SIGACTION: handler{enter: (*Keeper).setsAction}.in(tests(is(0, uint32(unix.SIGSEGV)), not(is(1, 0)))),
@@ -269,7 +264,6 @@ func (k *Keeper) Replaced(thread int) {
 		return
 	}
 	k.clocks.writeVDSO(thread)
-	k.use(must(os.Readlink(proc(thread, "exe"))), true)
 }
 
 // Gone is the tracer's.
@@ -286,16 +280,6 @@ func (k *Keeper) Gone(thread int, status unix.WaitStatus) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	delete(k.traits, thread)
-}
-
-// opened notes a file by the name that the program gave, so that a link on the way counts too.
-func (k *Keeper) opened(c *trace.Call, path int, fd int64) {
-	name, _, whole := bytes.Cut(seccomp.Peek(c.Thread, c.Args[path], make([]byte, 512)), []byte{0})
-	if whole && bytes.HasPrefix(name, []byte("/")) {
-		k.use(string(name), false)
-	} else {
-		k.use(fileOf(c.Thread, uint64(fd)), false)
-	}
 }
 
 func (k *Keeper) setsAction(c *trace.Call) bool {

@@ -146,12 +146,12 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 	case kind == unix.S_IFDIR && f.Position != 0 && within(f.Path, "/sys", "/dev") && !within(f.Path, "/dev/shm"):
 		decline("the program is listing %s", f.Path)
 	case kind == unix.S_IFDIR && f.Position != 0 && !strings.HasSuffix(f.Path, deleted):
-		s.use(f.Path, false)
+		s.use(f.Path)
 		f.Position = s.positionIn(proc(process, "fd/", fd), stat, f.Position)
 	case kind == unix.S_IFCHR && !slices.Contains([]string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}, f.Path), strings.HasSuffix(f.Path, deleted):
 		decline("the program has %s open", f.Path)
 	default:
-		s.use(f.Path, kind == unix.S_IFREG)
+		s.use(f.Path)
 	}
 	d.File, s.Files = len(s.Files), append(s.Files, f)
 	return d
@@ -202,17 +202,32 @@ func (s *saving) savePipe(f *description, own int) {
 		o.Capacity = log
 		return
 	}
-	held := must(unix.IoctlGetInt(own, unix.TIOCINQ))
-	if held == 0 || f.Flags&unix.O_ACCMODE == unix.O_WRONLY {
-		return
+	held, index := must(unix.IoctlGetInt(own, unix.TIOCINQ)), f.Object
+	switch {
+	case held == 0:
+	case f.Flags&unix.O_ACCMODE != unix.O_WRONLY:
+		o.copyPipe(own, held)
+	default: // a pipe keeps its bytes for as long as any end is open, and a reader may yet come
+		end := proc(f.process, "fd/", f.fd)
+		s.later = append(s.later, func() {
+			if o := &s.Objects[index]; o.Content.Data == nil {
+				reader := must(unix.Open(end, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0))
+				defer unix.Close(reader)
+				o.copyPipe(reader, held)
+			}
+		})
 	}
+}
+
+// copyPipe leaves the bytes where they are.
+func (o *object) copyPipe(reader, held int) {
 	var spare [2]int
 	check(unix.Pipe2(spare[:], unix.O_CLOEXEC))
 	defer unix.Close(spare[0])
 	defer unix.Close(spare[1])
 	must(unix.FcntlInt(uintptr(spare[1]), unix.F_SETPIPE_SZ, o.Capacity))
 	o.Content.Data = make([]byte, held)
-	if must(unix.Tee(own, spare[1], held, unix.SPLICE_F_NONBLOCK)) != int64(held) || must(unix.Read(spare[0], o.Content.Data)) != held {
+	if must(unix.Tee(reader, spare[1], held, unix.SPLICE_F_NONBLOCK)) != int64(held) || must(unix.Read(spare[0], o.Content.Data)) != held {
 		decline("a pipe could not be copied")
 	}
 }
@@ -243,6 +258,27 @@ func locksIn(info string) (locks []lock) {
 		}
 	}
 	return locks
+}
+
+// checkLocks declines a lock on a mapped file that no descriptor holds. A mapping can keep one alive, and no call could give it that again.
+func (s *saving) checkLocks() {
+	mapped, held := map[uint64]string{}, map[uint64]bool{} // by inode
+	for _, p := range s.living() {
+		for _, a := range p.Areas {
+			mapped[a.inode] = a.Path
+		}
+		for _, d := range p.Descriptors {
+			held[s.Files[d.File].real.Inode] = held[s.Files[d.File].real.Inode] || len(d.Locks) > 0
+		}
+	}
+	for line := range strings.Lines(read("/proc/locks")) {
+		// 1: FLOCK  ADVISORY  WRITE 1000 fe:01:1234 0 EOF
+		if f := strings.Fields(line); len(f) == 8 && f[1] == "FLOCK" && strings.Count(f[5], ":") == 2 {
+			if inode := number(f[5][strings.LastIndexByte(f[5], ':')+1:], 10); mapped[inode] != "" && !held[inode] {
+				decline("only a mapping holds the lock on %s", mapped[inode])
+			}
+		}
+	}
 }
 
 // watchesIn declines one whose descriptor now stands for another file.

@@ -3,6 +3,7 @@
 package autosave
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -21,11 +22,14 @@ type entry struct {
 	Look look
 	// Target is where a symbolic link leads, and Same the first name of a file that has several.
 	Target, Same string
-	// Given, if set, is the digest of a file that is as the program found it. The next machine has it there too.
-	Given   string
-	Content content
-	Order   order
+	// Given, if set, is the digest of a file that is as the program found it, under the name From. The next machine has it there too.
+	// It must stay that very file, by which the pilot tells what was sent from what the program has made.
+	Given, From string
+	Content     content
+	Order       order
 }
+
+func (e entry) isMoved() bool { return e.Given != "" && e.From != e.Path }
 
 type content struct {
 	Size    int64
@@ -35,6 +39,7 @@ type content struct {
 
 // given is such a file at the start.
 type given struct {
+	path   string
 	stamp  stamp
 	digest string
 }
@@ -92,10 +97,10 @@ func digestOf(path string, s unix.Statx_t) string {
 }
 
 func (k *Keeper) takeInventory() {
-	k.given = map[string]given{}
+	k.given = map[[2]uint64]given{}
 	k.walk(func(path string, s unix.Statx_t) bool {
 		if kind := kindOf(s.Mode); kind == unix.S_IFREG || kind == unix.S_IFLNK {
-			k.given[path] = given{stampOf(s), digestOf(path, s)}
+			k.given[[2]uint64{s.Mnt_id, s.Ino}] = given{path, stampOf(s), digestOf(path, s)}
 		}
 		return true
 	})
@@ -104,18 +109,15 @@ func (k *Keeper) takeInventory() {
 // saveFolders reads every file, since a date does not show each write.
 func (s *saving) saveFolders() {
 	const mostEntries = 500_000
-	firsts := map[uint64]int{} // the entry of each inode's first name
+	firsts := map[[2]uint64]string{} // each file's first name
 	s.walk(func(path string, stat unix.Statx_t) bool {
 		e := entry{Path: path, Mode: stat.Mode, Look: s.remember(stat), Order: s.orderOf(path, stat)}
-		if g, has := s.given[path]; has && g.stamp == stampOf(stat) && g.digest == digestOf(path, stat) {
-			e.Given = g.digest
-		}
-		if first, has := firsts[stat.Ino]; !has {
-			firsts[stat.Ino], s.names[stat.Ino] = len(s.Entries), path
-		} else if e.Given == "" {
-			e.Same = s.Entries[first].Path
-		} else { // which must stay the file that was sent
-			s.Entries[first].Same, s.Entries[first].Content = path, content{}
+		id := [2]uint64{stat.Mnt_id, stat.Ino}
+		if e.Same = firsts[id]; e.Same == "" {
+			firsts[id], s.names[stat.Ino] = path, path
+			if g, has := s.given[id]; has && g.stamp == stampOf(stat) && g.digest == digestOf(path, stat) {
+				e.Given, e.From = g.digest, g.path
+			}
 		}
 		list := make([]byte, 4096)
 		if n, err := unix.Llistxattr(path, list); errors.Is(err, unix.ERANGE) || n > 0 && strings.Contains("\x00"+string(list[:n]), "\x00user.") {
@@ -173,23 +175,41 @@ func (l *loaded) fillContent(f *os.File, c content) {
 
 // makeFolders turns what the program would have found into what it had. Modes and dates come later, once its files are open.
 func (l *loaded) makeFolders() {
-	wanted := map[string]entry{}
+	digests := map[string]string{}
+	for _, g := range l.given {
+		digests[g.path] = g.digest
+	}
+	wanted, aside := map[string]entry{}, map[string]bool{}
 	for _, e := range l.Entries {
-		if wanted[e.Path] = e; e.Given != "" && e.Given != l.given[e.Path].digest {
-			decline("%s is not the file that was sent before", e.Path)
+		if wanted[e.Path] = e; e.Given != digests[e.From] {
+			decline("%s is not the file that was sent before", e.From)
+		}
+	}
+	spare := rand.Text()
+	asideOf := func(i int) string { // where a sent file that the program has moved waits for its new folder
+		top := slices.IndexFunc(l.Folders, func(folder string) bool { return within(l.Entries[i].From, folder) })
+		return fmt.Sprint(l.Folders[top], "/", spare, i)
+	}
+	for i, e := range l.Entries {
+		if e.isMoved() {
+			aside[asideOf(i)] = true
+			check(os.Rename(e.From, asideOf(i)))
 		}
 	}
 	kept := map[string]bool{}
 	l.walk(func(path string, s unix.Statx_t) bool {
 		e := wanted[path]
-		if kept[path] = e.Given != "" || kindOf(e.Mode) == unix.S_IFDIR && kindOf(s.Mode) == unix.S_IFDIR; !kept[path] {
+		bothFolders := kindOf(e.Mode) == unix.S_IFDIR && kindOf(s.Mode) == unix.S_IFDIR
+		if kept[path] = e.From == path || aside[path] || bothFolders; !kept[path] {
 			check(os.RemoveAll(path))
 		}
 		return kept[path]
 	})
-	for _, e := range l.Entries {
+	for i, e := range l.Entries {
 		switch kind := kindOf(e.Mode); {
 		case kept[e.Path] || e.Same != "":
+		case e.isMoved():
+			check(os.Rename(asideOf(i), e.Path))
 		case kind == unix.S_IFDIR:
 			check(os.Mkdir(e.Path, 0o700))
 		case kind == unix.S_IFLNK:

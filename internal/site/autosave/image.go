@@ -16,7 +16,7 @@ import (
 )
 
 // format changes with anything in an image, or in the vDSO that its memory holds. An image of another is refused.
-const format = "tess image 5\n"
+const format = "tess image 6\n"
 
 const imageName = "image"
 
@@ -35,6 +35,7 @@ type image struct {
 	Objects   []object
 	Entries   []entry
 	Outside   []outsideFile
+	Answers   map[string]answer
 	Sums      [workers][]Sum
 }
 

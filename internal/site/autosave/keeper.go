@@ -17,9 +17,13 @@ import (
 // A Keeper follows one run as its tracer's companion. It belongs to the tracer's thread, but for Prepare and Exposed.
 type Keeper struct {
 	Config
-	began time.Time
-	logs  [2]uint64        // the inodes of those pipes
-	given map[string]given // the files that the program found in its folders
+	began  time.Time
+	logs   [2]uint64           // the inodes of those pipes
+	given  map[[2]uint64]given // the files that the program found in its folders, by mount and inode
+	mounts []uint64            // of those folders
+
+	answers map[string]answer // of the names outside them
+	excused string            // where a link has last led that tellsOfMachine
 
 	clocks    clocks
 	first     *host // nil until it has moved
@@ -38,6 +42,7 @@ type Keeper struct {
 	mu      sync.Mutex
 	traits  map[int]traits // by process
 	used    usedFiles
+	large   uint64 // the size of the large ones among those that are compared by their bytes
 	spoilt  string // why nothing more can be saved
 	exposed string
 }
@@ -47,10 +52,13 @@ func New(cfg Config) (_ *Keeper, err error) {
 	defer catch(&err)
 	k := &Keeper{
 		Config: cfg, began: time.Now(), booted: bootTime(), spent: map[int]*spent{}, threads: map[int]usage{}, started: map[int]int64{}, texts: map[string]string{},
-		processes: map[int]int{}, traits: map[int]traits{}, used: usedFiles{}, listings: map[[2]uint64]*listing{},
+		processes: map[int]int{}, traits: map[int]traits{}, used: usedFiles{}, answers: map[string]answer{}, listings: map[[2]uint64]*listing{},
 	}
 	for i, fd := range cfg.Logs {
 		k.logs[i] = statOf(fd, "", unix.AT_EMPTY_PATH).Ino
+	}
+	for _, folder := range cfg.Folders {
+		k.mounts = append(k.mounts, lstat(folder).Mnt_id)
 	}
 	setLastID(lastID()) // which fails where /proc is read-only
 	k.asProgram(k.takeInventory)

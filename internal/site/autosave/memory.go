@@ -5,6 +5,7 @@ package autosave
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ func (s *saving) surveyMemory(p *process, pad uint64) {
 		case !strings.HasPrefix(a.Path, "/") || within(a.Path, "/proc", "/sys") || strings.Contains(a.Path, `\012`):
 			decline("the program has mapped %s", a.Path)
 		case !strings.HasSuffix(a.Path, deleted):
-			s.use(a.Path, true)
+			s.use(a.Path)
 		}
 		a.Inherited = p.Forked && a.isPlain() && slices.ContainsFunc(p.parent.Areas, func(o area) bool { return o.isPlain() && o.From <= a.From && a.To <= o.To })
 		p.Areas = append(p.Areas, a)
@@ -148,7 +149,7 @@ func (s *saving) saveMemory(p *process) {
 	}
 }
 
-// saveMapped finds the file of an area that has lost its name. If no process has that open, what is mapped of it is all that can matter.
+// saveMapped finds the file of an area that has lost its name. If no process has that open, only what is mapped of it can be read.
 func (s *saving) saveMapped(p *process, a *area, read func([]byte, uint64)) {
 	const most = 1 << 40
 	key := s.nameless(a.Path, a.device, a.inode)
@@ -170,6 +171,13 @@ func (s *saving) saveMapped(p *process, a *area, read func([]byte, uint64)) {
 		decline("the program has mapped %s", name)
 	}
 	taken[[2]uint64{a.Offset, size}] = true
+	if end := a.Offset + size; p.mapsLessThanAll(a) {
+		s.last = append(s.last, func() {
+			if !slices.ContainsFunc(slices.Collect(maps.Keys(taken)), func(part [2]uint64) bool { return part[0] <= end && end < part[0]+part[1] }) {
+				decline("the program has mapped only a part of %s", name)
+			}
+		})
+	}
 	var part windows
 	if s.isMemory(key, name) {
 		part = p.residentPages(a)
@@ -179,6 +187,18 @@ func (s *saving) saveMapped(p *process, a *area, read func([]byte, uint64)) {
 	c := &s.Objects[a.Object].Content
 	c.Size = max(c.Size, int64(a.Offset+size))
 	c.Windows = append(c.Windows, s.store.keep(part, func(into []byte, at uint64) { read(into, at-a.Offset+a.From) }, nil)...)
+}
+
+// mapsLessThanAll reports whether the file of a shared area goes on after it, so that the program could grow the area over bytes that
+// no image holds. It looks through a second mapping of the area's last page and the next, which mremap makes if the old size is zero.
+func (p *process) mapsLessThanAll(a *area) bool {
+	q := p.puppet
+	at := q.call(unix.SYS_MREMAP, a.To-page, 0, 2*page, unix.MREMAP_MAYMOVE)
+	defer q.call(unix.SYS_MUNMAP, at, 2*page)
+	m := openMemory(p.ID)
+	defer m.close()
+	_, err := m.all.ReadAt(make([]byte, 1), int64(at+page))
+	return err == nil
 }
 
 // isMemory reports whether a file with no name has its pages there, so that to read one which it lacks would use one up.

@@ -19,4 +19,5 @@ func (*Keeper) Prepare() error                                      { return err
 func (*Keeper) Save(*trace.Frozen, *os.File, Still) ([]File, error) { return nil, errProcessor }
 func (*Keeper) Load(*os.File) (string, error)                       { return "", errProcessor }
 func (*Keeper) Resume(*trace.Frozen) error                          { return errProcessor }
+func (*Keeper) Passed(trace.Way)                                    {}
 func (*Keeper) Exposed() string                                     { return "" }

@@ -3,9 +3,10 @@
 package autosave
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,20 +17,31 @@ import (
 // An image leaves out the files that a program can only read. The next machine must have the same of all that it has opened, or it
 // might go on with half of one version of a library and half of another.
 
-// usedFiles are those, by the names that the program gave.
+// usedFiles are those, by names that have no links.
 type usedFiles map[string]usedFile
 
 type usedFile struct {
-	held bool // it has been mapped, or open during a save
+	by proof
 	// Its digest is taken once, for as long as it keeps its stamp.
 	stamp  stamp
 	digest string
 }
 
+// A proof is how two machines are found to have the same file. A size and a date are none: copies get the dates that they are given.
+type proof int
+
+const (
+	undecided proof = iota
+	byBytes
+	byInode // it is the very same file, as on a shared disk, and the kernel has noted no change to it
+)
+
+const mostNames = 500_000
+
 type outsideFile struct {
 	Path   string
-	Held   bool
-	Digest string // empty if it may differ
+	By     proof
+	Digest string // empty if it is no regular file
 	Look   look
 	Order  order
 }
@@ -38,51 +50,68 @@ func within(path string, folders ...string) bool {
 	return slices.ContainsFunc(folders, func(dir string) bool { return path == dir || strings.HasPrefix(path, dir+"/") })
 }
 
-func (k *Keeper) use(path string, held bool) {
-	const most = 500_000
-	if clean := filepath.Clean(path); !strings.HasPrefix(path, "/") || within(clean, "/proc", "/sys", "/dev") && !within(clean, "/dev/shm") {
+func (k *Keeper) use(path string) {
+	if !k.isOutside(path) || strings.HasSuffix(path, deleted) { // an image holds those that have no name
 		return
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.used) >= most {
-		k.spoilt = fmt.Sprintf("the program has opened over %d files", most)
-		return
+	if len(k.used) >= mostNames {
+		k.spoilt = fmt.Sprintf("the program has opened over %d files", mostNames)
+	} else if _, known := k.used[path]; !known {
+		k.used[path] = usedFile{}
 	}
-	u := k.used[path]
-	u.held = u.held || held
-	k.used[path] = u
 }
 
-// describeUsed returns false for a file that has gone, or that lies in the program's folders.
-func (k *Keeper) describeUsed(path string, mounts []uint64) (outsideFile, unix.Statx_t, bool) {
-	const largestRead = 64 << 20 // of the files that it has closed again, such as data in a site's folders
+// decide settles a file's proof for good. Large ones are read only up to a total, since a program may have opened terabytes of a site's data.
+func (k *Keeper) decide(path string, size uint64, by proof) usedFile {
+	const large, mostRead = 64 << 20, 4 << 30
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	u := k.used[path]
+	if u.by != undecided {
+		return u
+	}
+	if u.by = cmp.Or(by, byBytes); by == undecided && size > large && k.large+size > mostRead {
+		u.by = byInode
+	}
+	if u.by == byBytes && size > large {
+		k.large += size
+	}
+	k.used[path] = u
+	return u
+}
+
+// describeUsed returns false for an input that has gone, or a file that the program could only try to run.
+// by is undecided, unless an image has decided it.
+func (k *Keeper) describeUsed(path string, by proof) (outsideFile, unix.Statx_t, bool) {
 	var s unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, &s) != nil || slices.Contains(mounts, s.Mnt_id) {
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s); err != nil {
+		if !errors.Is(err, unix.EACCES) && !within(path, k.Inputs) {
+			decline("%s is missing or differs on this machine", path)
+		}
 		return outsideFile{}, s, false
 	}
-	k.mu.Lock()
-	u := k.used[path]
-	k.mu.Unlock()
-	f := outsideFile{Path: path, Held: u.held}
-	real, _ := filepath.EvalSymlinks(path) // it was there a moment ago
+	f := outsideFile{Path: path}
 	switch {
-	case kindOf(s.Mode) != unix.S_IFREG, !u.held && within(filepath.Clean(path), "/etc"): // which has the machine's name, and the like
-	case within(real, k.Inputs):
+	case kindOf(s.Mode) != unix.S_IFREG:
+		return f, s, true
+	case within(path, k.Inputs):
 		f.Digest = fmt.Sprint("an input of ", s.Size)
+		return f, s, true
 	case isSince(s.Mtime, k.began) || isSince(s.Btime, k.began):
 		decline("%s has changed while the program ran", path)
-	case s.Size > largestRead && (!u.held || s.Size > 16*largestRead):
-		f.Digest = fmt.Sprint(s.Size, s.Mtime)
-	default:
-		if u.digest == "" || u.stamp != stampOf(s) {
-			u.stamp, u.digest = stampOf(s), digestOf(path, s)
-			k.mu.Lock()
-			u.held, k.used[path] = k.used[path].held, u
-			k.mu.Unlock()
-		}
-		f.Digest = u.digest
 	}
+	u := k.decide(path, s.Size, by)
+	if u.by == byInode {
+		u.digest = fmt.Sprint(s.Ino, s.Size, s.Mtime, s.Ctime)
+	} else if u.digest == "" || u.stamp != stampOf(s) {
+		u.stamp, u.digest = stampOf(s), digestOf(path, s)
+		k.mu.Lock()
+		k.used[path] = u
+		k.mu.Unlock()
+	}
+	f.By, f.Digest = u.by, u.digest
 	return f, s, true
 }
 
@@ -91,20 +120,12 @@ func isSince(date unix.StatxTimestamp, began time.Time) bool {
 	return t.After(began) && t.Before(time.Now())
 }
 
-func (k *Keeper) ownMounts() (mounts []uint64) {
-	for _, folder := range k.Folders {
-		mounts = append(mounts, lstat(folder).Mnt_id)
-	}
-	return mounts
-}
-
 func (k *Keeper) eachUsed(visit func(outsideFile, unix.Statx_t)) {
 	k.mu.Lock()
 	paths := slices.Sorted(maps.Keys(k.used))
 	k.mu.Unlock()
-	mounts := k.ownMounts()
 	for _, path := range paths {
-		if f, s, outside := k.describeUsed(path, mounts); outside {
+		if f, s, there := k.describeUsed(path, undecided); there {
 			visit(f, s)
 		}
 	}
@@ -139,12 +160,14 @@ func (s *saving) saveOutside() {
 }
 
 func (l *loaded) checkOutside() {
-	mounts := l.ownMounts()
 	for _, want := range l.Outside {
-		l.use(want.Path, want.Held)
-		got, s, there := l.describeUsed(want.Path, mounts)
-		if want.Digest != "" && got.Digest != want.Digest {
+		l.use(want.Path)
+		got, s, there := l.describeUsed(want.Path, want.By)
+		if got.Digest != want.Digest {
 			decline("%s is missing or differs on this machine", want.Path)
+		}
+		if there && want.Order != nil && !within(want.Path, l.Inputs) {
+			l.checkListing(want.Path, want.Order)
 		}
 		if there {
 			l.disguises.dress(lookOf(s), want.Look)

@@ -43,6 +43,7 @@ func (k *Keeper) Load(dir *os.File) (program string, err error) {
 	time.Sleep(behind)
 	l.store.open(dir, os.O_RDONLY)
 	l.store.sums = l.Sums
+	l.checkNames()
 	k.asProgram(func() {
 		l.makeFolders()
 		l.checkOutside()

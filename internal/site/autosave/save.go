@@ -29,6 +29,7 @@ type saving struct {
 	objects map[objectKey]int
 	mapped  map[int]map[[2]uint64]bool // what has been taken of each object that is only mapped
 	later   []func()                   // once those names are known
+	last    []func()                   // once all memory has been taken
 	inline  int64
 	memory  int64
 }
@@ -38,7 +39,7 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File,
 	defer catch(&err)
 	k.checkTraits()
 	s := &saving{Keeper: k, frozen: f, since: time.Now(), names: map[uint64]string{}, objects: map[objectKey]int{}, mapped: map[int]map[[2]uint64]bool{}}
-	s.image = image{Class: Class(), Clocks: k.clocks.read(), Host: k.shownHost(), Booted: k.booted, LastID: lastID(), Inherited: *k.inherited}
+	s.image = image{Class: Class(), Clocks: k.clocks.read(), Host: k.shownHost(), Booted: k.booted, LastID: lastID(), Inherited: *k.inherited, Answers: k.answers}
 	s.listProcesses()
 	defer s.release()
 	for _, p := range s.living() {
@@ -49,6 +50,7 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File,
 	}
 	s.pairSockets()
 	s.checkNamedPipes()
+	s.checkLocks()
 	for _, kind := range []string{"shm", "sem", "msg"} {
 		if list, _ := os.ReadFile("/proc/sysvipc/" + kind); strings.Count(string(list), "\n") > 1 { // a kernel may lack them
 			decline("the program has System V objects")
@@ -67,6 +69,9 @@ func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File,
 	}
 	for _, p := range s.living() {
 		s.saveMemory(p)
+	}
+	for _, do := range s.last {
+		do()
 	}
 	s.Sums, s.Generation = s.store.sums, k.clocks.Generation
 	for i, sums := range s.Sums {

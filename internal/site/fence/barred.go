@@ -1,8 +1,11 @@
 package fence
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // Barred lists what programs must not connect to. Port 0 stands for every port but that of DNS, which some clouds serve at the same address.
@@ -27,6 +30,30 @@ func Metadata() (b Barred) {
 		b = append(b, netip.AddrPortFrom(netip.MustParseAddr(address), 0))
 	}
 	return b
+}
+
+// TellBars comes before each program. tell hears of the first address that its site keeps it from, before it is answered.
+// Another site might let it through, so what it does from then on is not what it would do there.
+func (f *Fence) TellBars(tell func(netip.AddrPort)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.tell = tell
+}
+
+// admit returns the answer to a call that is not to be made. No job can count on a metadata service, and libraries look for one
+// wherever they run, so nobody is told of that.
+func (f *Fence) admit(to netip.AddrPort) error {
+	if f.barred.Has(to) {
+		return unix.EACCES
+	}
+	err := f.confined.admit(to)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if errors.Is(err, errBarred) && f.tell != nil {
+		f.tell(to)
+		f.tell = nil
+	}
+	return err
 }
 
 // Has reports whether a connection to that address would reach something barred.

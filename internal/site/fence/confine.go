@@ -25,7 +25,9 @@ import (
 
 // Confinement is what a site keeps programs from.
 type Confinement struct {
-	Ranges []Range
+	// Addresses are barred one by one, which alone confines nobody.
+	Addresses Barred
+	Ranges    []Range
 	// NameServers are open for DNS, though they are in Ranges.
 	NameServers []netip.Addr
 	// GridOnly bars every address, and lets programs be called only on loopback.
@@ -36,7 +38,7 @@ type Confinement struct {
 type Range struct {
 	Prefix netip.Prefix
 	Port   uint16
-	// Single is set if it was written as an address. That alone confines nobody: it is only Barred.
+	// Single is set if it was written as an address. That alone confines nobody: it is only one of a Confinement's Addresses.
 	Single bool
 }
 
@@ -68,6 +70,23 @@ func (r Range) String() string {
 
 // Any reports whether programs are confined at all.
 func (c Confinement) Any() bool { return c.GridOnly || len(c.Ranges) > 0 }
+
+// NeedsFence reports whether the site bars anything.
+func (c Confinement) NeedsFence() bool { return c.Any() || len(c.Addresses) > 0 }
+
+// admit returns errBarred if the site keeps programs from an address. Where nothing listens on loopback it keeps them from nothing,
+// and they are told what any machine would tell them: a job may be waiting for its own server to start.
+func (c Confinement) admit(to netip.AddrPort) error {
+	switch {
+	case c.Addresses.Has(to):
+		return errBarred
+	case c.bars(to):
+		return askListener(to)
+	}
+	return nil
+}
+
+var errBarred = fmt.Errorf("the site bars it: %w", unix.EACCES)
 
 func (c Confinement) bars(to netip.AddrPort) bool {
 	address := to.Addr().Unmap().WithZone("")
@@ -147,11 +166,11 @@ func (c Confinement) listen(socket, backlog int) error {
 	return unix.Listen(socket, backlog)
 }
 
-// isMarked asks sock_diag(7) about the listener that a new connection to an address would reach.
-func isMarked(to netip.AddrPort) bool {
+// askListener asks sock_diag(7) about the one that a new connection to an address would reach, and returns nil if that is marked.
+func askListener(to netip.AddrPort) error {
 	address := to.Addr().Unmap()
 	if !address.IsLoopback() {
-		return false
+		return errBarred
 	}
 	const loopback, askForService, service = 1, 1 << 4, 5 // its index; and INET_DIAG_TOS, as a bit and as an attribute
 	question := struct {
@@ -172,7 +191,7 @@ func isMarked(to netip.AddrPort) bool {
 	question.Header = unix.NlMsghdr{Len: uint32(binary.Size(question)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	kernel, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return false
+		return errBarred
 	}
 	defer unix.Close(kernel)
 	var request bytes.Buffer
@@ -182,17 +201,22 @@ func isMarked(to netip.AddrPort) bool {
 	if err == nil {
 		n, err = unix.Read(kernel, answer)
 	}
+	const errorEnd = unix.SizeofNlMsghdr + 4
+	if err == nil && n >= errorEnd && binary.NativeEndian.Uint16(answer[4:]) == unix.NLMSG_ERROR &&
+		unix.Errno(-int32(binary.NativeEndian.Uint32(answer[unix.SizeofNlMsghdr:]))) == unix.ENOENT {
+		return unix.ECONNREFUSED
+	}
 	const attributesAt = unix.SizeofNlMsghdr + 72 // after a struct inet_diag_msg
 	if err != nil || n < attributesAt || binary.NativeEndian.Uint16(answer[4:]) != unix.SOCK_DIAG_BY_FAMILY {
-		return false
+		return errBarred
 	}
 	for rest := answer[attributesAt:n]; len(rest) > unix.SizeofRtAttr; {
-		if binary.NativeEndian.Uint16(rest[2:]) == service {
-			return rest[unix.SizeofRtAttr] == mark
+		if binary.NativeEndian.Uint16(rest[2:]) == service && rest[unix.SizeofRtAttr] == mark {
+			return nil
 		}
 		rest = rest[min(max(int(binary.NativeEndian.Uint16(rest))+3, unix.SizeofRtAttr)&^3, len(rest)):]
 	}
-	return false
+	return errBarred
 }
 
 // TryConfining returns nil if this machine has what a Confinement needs besides a fence. The calling thread must have no privilege.
@@ -207,7 +231,7 @@ func TryConfining() error {
 		return fmt.Errorf("tie a listener to loopback, which needs Linux 5.7: %w", err)
 	}
 	at, err := unix.Getsockname(socket)
-	if err == nil && !isMarked(netip.AddrPortFrom(netip.AddrFrom4(home), uint16(at.(*unix.SockaddrInet4).Port))) {
+	if err == nil && askListener(netip.AddrPortFrom(netip.AddrFrom4(home), uint16(at.(*unix.SockaddrInet4).Port))) != nil {
 		return errors.New("the kernel does not describe listeners, which needs its module tcp_diag")
 	}
 	return err

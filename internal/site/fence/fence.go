@@ -8,6 +8,7 @@ package fence
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,6 +36,7 @@ type Fence struct {
 	woken    map[int]func()   // see Interrupted
 	own      map[int]bool     // the threads that have been let make their own calls
 	untraced *sends
+	tell     func(netip.AddrPort) // see TellBars
 }
 
 // An attempt is a call that the fence makes for a thread. It outlasts a signal that interrupts the thread's wait,

@@ -180,10 +180,12 @@ func (f *Fence) perform(thread, socket int, r request) (n int, err error) {
 	if f.confined.Any() {
 		r.address = specified(r.address)
 	}
-	if to, ok := internet(r.address); ok && (f.barred.Has(to) || f.confined.bars(to) && !isMarked(to)) {
-		return 0, unix.EACCES
-	} else if ok && !r.sends {
-		return r.on(socket) // such a connection has the identity of whoever made the socket
+	if to, ok := internet(r.address); ok {
+		if err := f.admit(to); err != nil {
+			return 0, err
+		} else if !r.sends {
+			return r.on(socket) // such a connection has the identity of whoever made the socket
+		}
 	}
 	folder, how, path := -1, unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS}, ""
 	if family(r.address) == unix.AF_UNIX {

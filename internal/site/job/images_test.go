@@ -95,7 +95,7 @@ func (m *mover) beginsAgain(cause string) {
 }
 
 func TestAResumedProgramHasAllThatItHad(t *testing.T) {
-	for _, program := range []string{"files", "family", "pools", "forks", "pinned", "cores", "edges", "waits", "handler", "library"} {
+	for _, program := range []string{"files", "family", "pools", "forks", "pinned", "cores", "edges", "waits", "handler", "library", "queued", "aside"} {
 		t.Run(program, func(t *testing.T) {
 			m := newMover(t, program)
 			m.b.Needs.Resources.MemoryBytes = 200 << 20
@@ -186,6 +186,7 @@ func TestAProgramWithStateThatIsNotOnTheListIsNotSavedAndGoesOn(t *testing.T) {
 	for program, cause := range map[string]string{
 		"network": "network socket", "watcher": "inotify", "spent": "only once", "overrun": "repeats", "threadtimer": "one thread", "segment": "System V", "reaper": "prctl 36",
 		"limited": "processor time", "adjusted": "adjtimex", "terminal": "ptmx", "connected": "network connection",
+		"partial": "only a part of", "locked": "only a mapping holds",
 	} {
 		t.Run(program, func(t *testing.T) {
 			m := newMover(t, program)

@@ -46,21 +46,6 @@ func TestAnUntracedRunWhoseChildIsKilled(t *testing.T) {
 	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "201: the run is kept", o.Report)
 }
 
-func TestALockThatOnlyAMappingHoldsAfterAResume(t *testing.T) {
-	m := newMover(t, "locked")
-	m.leave()
-	free := m.resumes().files["free"]
-	bugtest.Shows(t, free == "True\n", "5274: the lock is lost", free)
-}
-
-func TestAMappingOfADeletedFileGrowsAfterAResume(t *testing.T) {
-	m := newMover(t, "grows")
-	m.leave()
-	must(t, os.WriteFile(m.shown+"/gate", nil, 0o644))
-	o := m.run(m.b)
-	bugtest.Shows(t, o.GetExitCode() == 128+int32(syscall.SIGBUS), "5268: the program dies of SIGBUS", o.Report)
-}
-
 func TestAnImageThatIsLargerThanItsJobsDisk(t *testing.T) {
 	m := newMover(t, "large")
 	m.b.Needs.Resources.DiskBytes = 4 << 20

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/workdir"
@@ -45,6 +46,14 @@ func fileFault(box *workdir.Box) error {
 	return nil
 }
 
+// barred returns an error if the site has kept the program from an address. Whether it then fails or goes on, it might do better elsewhere.
+func barred(box *workdir.Box) error {
+	if to, has := box.SeenOfProgram()[trace.Barred]; has {
+		return fault.New(api.Outcome_OUTCOME_SYSTEM_FAULT, "the program tried to connect to %s, which its site bars", to).Because(api.Cause_CAUSE_BARRED)
+	}
+	return nil
+}
+
 // cramped returns an error if a limit that the site has set may have cut the program's work short. One that has failed gives its own reason.
 func cramped(box *workdir.Box, failed bool) error {
 	if limit, reached := box.AtFileLimit(); reached {
@@ -73,7 +82,7 @@ func (a *Attempt) startRecord(ctx context.Context) record {
 
 // spoilt returns why the run cannot be trusted, as far as that is known at little cost.
 func (r record) spoilt() error {
-	if err := cmp.Or(r.a.inputs.Failure(), r.a.box.Outdated(folderLook)); err != nil {
+	if err := cmp.Or(r.a.inputs.Failure(), barred(r.a.box), r.a.box.Outdated(folderLook)); err != nil {
 		return err
 	}
 	if err := r.disk.failure(); err != nil {

@@ -41,9 +41,9 @@ func (r *reusing) noteSite() {
 	if a.progress.Unvetted = a.progress.Unvetted || !a.box.Traces() && a.box.ShowsSite(); a.progress.Unvetted {
 		return
 	}
-	names, began := a.box.SiteLookups()
+	names, began, complete := a.box.SiteLookups()
 	names = slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return n.names[name] }))))
-	if a.progress.Unvetted = len(names) > 0 && !a.b.GetReuse().GetKeepSteps(); a.progress.Unvetted || len(names) == 0 {
+	if a.progress.Unvetted = !complete || len(names) > 0 && !a.b.GetReuse().GetKeepSteps(); a.progress.Unvetted || len(names) == 0 {
 		return
 	}
 	note, err := unlessSilent(a.setup, "the site's folders", func() (saves.SiteFiles, error) { return earlier.NoteSite(names, began) }, nil)

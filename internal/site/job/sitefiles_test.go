@@ -128,6 +128,7 @@ func TestStepsAreNotReusedOnceASitesLinkLeadsElsewhere(t *testing.T) {
 	}
 	for _, script := range []string{
 		"cd $1; cat lib", "ln -s $1 own; cat own/lib", `echo "#!$1/sh" >script; chmod +x script; ./script`,
+		`echo "#!$1/sh" >inner; echo "#!$PWD/inner" >script; chmod +x inner script; ./script`,
 		`[ -e state ] || { cp $1/lib state; exit 85; }; [ $TESS_ATTEMPT = 2 ]`,
 	} {
 		change("ln -sfn 1 current")
@@ -147,5 +148,25 @@ func TestStepsAreNotReusedOnceASitesLinkLeadsElsewhere(t *testing.T) {
 	b.Reuse = &api.Reuse{KeepSteps: true}
 	if m.runDisturbed(b, Options{}, func(*Attempt) { change("ln -sfn 1 current") }).GetUsage().GetVetted() {
 		t.Error("a job is vetted under which the link has changed")
+	}
+}
+
+func TestStepsAreNotReusedOnceASitesFileHasChangedHoweverItWasReached(t *testing.T) {
+	site := t.TempDir()
+	must(t, cmp.Or(os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
+	m := newTracingMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+	for _, script := range []string{
+		"ln -s /etc l; cat l/lib; ln -sfn $1 l; cat l/lib", "ln -s $1 t; mv t l; cat l/lib", "ln -s t l; ln -s $1 t; cat l/lib",
+		"cat ../../../../../../../..$1/lib", "mkdir d; ln -s $1 d/t; ln -s t d/l; mv d e; cat e/l/lib", "exec 3</; cat /dev/fd/3$1/lib",
+	} {
+		must(t, os.WriteFile(site+"/lib", []byte("old"), 0o644))
+		b := shell(script, site)
+		b.Reuse = &api.Reuse{KeepSteps: true}
+		m.storing(b)
+		b.Reuse.Offers = []*api.Offer{{Vetted: true, Work: &api.Reused{Task: 1, Whole: true}}}
+		before := len(m.run(b).GetUsage().GetReused()) > 0
+		if must(t, os.WriteFile(site+"/lib", []byte("newer"), 0o644)); !before || len(m.run(b).GetUsage().GetReused()) > 0 {
+			t.Errorf("%s: it must be reused only before the change, and then it was: %t", script, before)
+		}
 	}
 }

@@ -12,17 +12,12 @@ import (
 	"example.org/tess/internal/site/fence"
 )
 
-// barred lists what jobs must not connect to, other than by their confinement.
+// barred lists the metadata services that jobs must not connect to.
 func (cfg *Config) barred() (barred fence.Barred, err error) {
-	if !cfg.confines() {
-		for _, r := range cfg.Barred {
-			barred = append(barred, netip.AddrPortFrom(r.Prefix.Addr(), r.Port))
-		}
-	}
 	if cfg.Unbarred {
-		return barred, nil
+		return nil, nil
 	}
-	barred = append(barred, fence.Metadata()...)
+	barred = fence.Metadata()
 	if cfg.Cloud == nil {
 		return barred, nil
 	}
@@ -43,7 +38,11 @@ func (cfg *Config) confines() bool {
 // confinement is what the site has asked for.
 func (cfg *Config) confinement() fence.Confinement {
 	if !cfg.confines() {
-		return fence.Confinement{}
+		var c fence.Confinement
+		for _, r := range cfg.Barred {
+			c.Addresses = append(c.Addresses, netip.AddrPortFrom(r.Prefix.Addr(), r.Port))
+		}
+		return c
 	}
 	c := fence.Confinement{Ranges: cfg.Barred, GridOnly: cfg.GridOnly}
 	if len(c.Ranges) > 0 {

@@ -52,7 +52,7 @@ func (h *Host) tryGuards(cfg Config) error {
 	}
 	if cfg.Confined.Any() {
 		g.fencing, fencingErr = confiningTrial.try()
-	} else if len(cfg.Barred) > 0 {
+	} else if len(cfg.Barred) > 0 || cfg.Confined.NeedsFence() {
 		g.fencing, fencingErr = fencingTrial.try()
 	}
 	trying.Wait()
@@ -182,7 +182,7 @@ func connectToNothing() int {
 
 // fenceIn raises the fence before the first program, if there is to be one.
 func (k *supervisor) fenceIn(barred fence.Barred, confined fence.Confinement) (err error) {
-	if k.fence == nil && (len(barred) > 0 || confined.Any()) {
+	if k.fence == nil && (len(barred) > 0 || confined.NeedsFence()) {
 		account := 0
 		if k.Root != "" { // or programs have the pilot's
 			account = k.Who.account()

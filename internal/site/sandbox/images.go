@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -43,7 +44,7 @@ type imageAnswer struct {
 func (h *Host) Saving() error {
 	switch {
 	case autosave.Class() == "":
-		return errors.New("only programs of amd64 can be saved")
+		return cmp.Or(autosave.Possible(), errors.New("this machine does not say which processors it has"))
 	case h.Isolation() != nil:
 		return errors.New("this machine gives jobs no namespaces, so their processes could not keep their ids")
 	case h.Tracing() != nil:
@@ -164,7 +165,12 @@ func (i *imager) prepare(k *supervisor, d delivery, p *trace.Program, opts *trac
 		},
 	})
 	if i.cause == nil {
-		opts.Companion = i.keeper
+		others := opts.Passed
+		opts.Companion, opts.Passed = i.keeper, func(w trace.Way) {
+			if i.keeper.Passed(w); others != nil {
+				others(w)
+			}
+		}
 	}
 	if from == nil {
 		return nil

@@ -1,9 +1,7 @@
 package sandbox
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -38,34 +36,40 @@ func (c *Sandbox) SiteMounts() []string {
 // ShowsSite reports whether the site has chosen any folders to show.
 func (c *Sandbox) ShowsSite() bool { return len(c.owner.shared) > 0 }
 
-// A siteLedger passes on the records of a ledger that lie in some folders.
+// A siteLedger writes each name that a program has used in some folders, once, and a zero byte after it.
+// A folder that was listed ends in a slash, and an empty name says that some may have been missed.
 type siteLedger struct {
 	folders []string
 	pipe    *os.File
-	links   map[string]string // that the program has made, and where each leads
+	written map[string]bool
 }
 
-func (l siteLedger) linked(link, target string) {
-	l.links[filepath.Clean(link)] = l.behindLinks(target)
+func (l siteLedger) has(path string) bool {
+	return slices.ContainsFunc(l.folders, func(folder string) bool { return within(path, folder) })
 }
 
-func (l siteLedger) behindLinks(path string) string {
-	clean := filepath.Clean(path)
-	for at := clean; len(at) > 1 && len(l.links) > 0; at = filepath.Dir(at) {
-		if target, isLink := l.links[at]; isLink {
-			return target + clean[len(at):]
+func (l siteLedger) passed(w trace.Way) {
+	for _, link := range w.Links {
+		if l.has(link.At) || l.has(filepath.Join(link.At, link.Rest)) { // a folder's own name may have a link in it
+			l.write(link.At)
 		}
 	}
-	return path
+	switch {
+	case w.Unknown != "":
+		l.write("")
+	case !l.has(w.End):
+	case w.Listed:
+		l.write(w.End + "/")
+	default:
+		l.write(w.End)
+	}
 }
 
-func (l siteLedger) Write(record []byte) (int, error) {
-	path, _ := trace.Listed(record)
-	path = l.behindLinks(path)
-	if clean := filepath.Clean(path); slices.ContainsFunc(l.folders, func(folder string) bool { return within(clean, folder) }) {
-		_, _ = fmt.Fprintf(l.pipe, "%c%s\x00", record[0], path) // it fails only once the pilot has given the run up
+func (l siteLedger) write(name string) {
+	if !l.written[name] {
+		l.written[name] = true
+		_, _ = l.pipe.WriteString(name + "\x00") // it fails only once the pilot has given the run up
 	}
-	return len(record), nil
 }
 
 // lookups is the pilot's end of that, for one program. It is safe for concurrent use.
@@ -85,20 +89,16 @@ func (l *lookups) Write(p []byte) (int, error) {
 
 // SiteLookups returns the names that the last program has looked up in the site's folders, as far as it was traced, and when it
 // started. The name of a folder that it has listed ends in a slash. During Run, it must follow Flush.
-func (c *Sandbox) SiteLookups() (names []string, began time.Time) {
+func (c *Sandbox) SiteLookups() (names []string, began time.Time, complete bool) {
 	l := cmp.Or(c.lookups.Load(), &lookups{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	own := slices.AppendSeq([]string{c.dir}, maps.Keys(c.tenant.Software))
-	for record := range bytes.SplitAfterSeq(l.records, []byte{0}) {
-		path, listed := trace.Listed(record)
-		if !bytes.HasSuffix(record, []byte{0}) || slices.ContainsFunc(own, func(folder string) bool { return within(filepath.Clean(path), folder) }) {
-			continue
+	for record := range strings.SplitAfterSeq(string(l.records), "\x00") {
+		name, whole := strings.CutSuffix(record, "\x00")
+		if whole && !slices.ContainsFunc(own, func(folder string) bool { return within(filepath.Clean(name), folder) }) {
+			names = append(names, name)
 		}
-		if path = strings.TrimRight(path, "/"); listed {
-			path += "/"
-		}
-		names = append(names, path)
 	}
-	return names, l.began
+	return names, l.began, !slices.Contains(names, "")
 }

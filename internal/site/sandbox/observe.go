@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -37,6 +38,9 @@ func withLedger(env []string, dir string, traced bool) (_ []string, ledger strin
 
 // observe begins to look out for what happens to a program that is about to start, until done is called. It returns how to trace that, if at all.
 func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err error) {
+	if k.fence != nil {
+		k.fence.TellBars(func(to netip.AddrPort) { raise(trace.Barred, to.String()) })
+	}
 	if !d.Run.Traced {
 		if k.fence != nil {
 			k.fence.RefuseRepeats(func() {
@@ -79,8 +83,7 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 			return nil, nil, err
 		}
 		site = os.NewFile(uintptr(fd), "lookups")
-		noted := siteLedger{d.Run.Site, site, map[string]string{}}
-		opts.Linked, opts.Ledger = noted.linked, io.MultiWriter(noted, cmp.Or(opts.Ledger, io.Discard))
+		opts.Passed = siteLedger{d.Run.Site, site, map[string]bool{}}.passed
 	}
 	if len(d.Run.Software) > 0 {
 		fd, err := unix.FcntlInt(uintptr(d.fds[len(d.fds)-1]), unix.F_DUPFD_CLOEXEC, 0)

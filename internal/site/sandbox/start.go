@@ -51,7 +51,7 @@ func (k *supervisor) start(d delivery, images *imager) (r *trace.Run, done func(
 	if err != nil {
 		return nil, nil, err
 	}
-	if lists > 0 {
+	if lists > 0 || opts != nil && opts.Passed != nil {
 		opts.Searched = searched(p.Args[0], searchPath, d.Dir, p.Path)
 	}
 	if err = images.prepare(k, d, &p, opts); err == nil {

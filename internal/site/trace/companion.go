@@ -23,6 +23,12 @@ type Companion interface {
 // Unindexed marks the stops of a Companion's filter.
 const Unindexed = unix.SECCOMP_RET_DATA
 
+// Filters returns the tracer's own, with the fewest and the most stops that it has beside a Companion, whose filter must fit both.
+// A program that is Shared has none.
+func Filters() (least, most *unix.SockFprog) {
+	return scope{sleeps: true}.filter(), scope{sleeps: true, closes: true, maps: true, inputs: true, clones: true}.filter()
+}
+
 // A Call is one that a thread is making.
 type Call struct {
 	Thread int

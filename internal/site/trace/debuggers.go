@@ -51,7 +51,7 @@ func (t *tracer) debugs(*thread) bool {
 	}
 	if !t.NoLoans {
 		t.tell(Lent, Debugger)
-		t.record(incomplete, "the program has run a debugger")
+		t.losesSight("the program has run a debugger")
 	}
 	return true
 }

@@ -60,8 +60,8 @@ func fileCalls() []call {
 		{names: strings.Fields("execveat"), parts: true, enter: executes(at), leave: names(found, at)},
 		{names: strings.Fields("creat mkdir mknod truncate truncate64"), leave: names(written, plain)},
 		{names: strings.Fields("mkdirat mknodat"), leave: names(written, at)},
-		{names: strings.Fields("symlink"), leave: links(place{cwd, 1})},
-		{names: strings.Fields("symlinkat"), leave: links(place{1, 2})},
+		{names: strings.Fields("symlink"), leave: names(written, place{cwd, 1})},
+		{names: strings.Fields("symlinkat"), leave: names(written, place{1, 2})},
 		{names: strings.Fields("rename link"), leave: moves(plain, place{cwd, 1})},
 		{names: strings.Fields("renameat renameat2 linkat"), leave: moves(at, place{2, 3})},
 		{names: strings.Fields("unlink rmdir chdir"), leave: names(found, plain)},
@@ -171,8 +171,10 @@ func (t *tracer) read(th *thread, result int64) {
 
 func (t *tracer) listed(th *thread, result int64) {
 	t.used(th, result, 0)
-	if t.ledger != nil && result >= 0 {
-		t.record(listed, th.file(th.int(0)))
+	if (t.ledger != nil || t.Passed != nil) && result >= 0 {
+		folder := th.file(th.int(0))
+		t.record(listed, folder)
+		t.pass(Way{End: folder, Listed: true})
 	}
 }
 
@@ -182,8 +184,8 @@ func opens(p place, flags func(*thread) int) func(*tracer, *thread, int64) {
 		if t.ledger != nil && flags(th)&(unix.O_WRONLY|unix.O_RDWR|unix.O_CREAT) != 0 && flags(th)&unix.O_TMPFILE != unix.O_TMPFILE {
 			kind = written
 		}
-		if t.named(th, kind, p, result); result >= 0 && t.lists() {
-			t.listOpen(th, int(result))
+		if t.named(th, kind, p, result); result >= 0 && t.follows() {
+			t.followOpen(th, int(result))
 		}
 		if result >= 0 {
 			t.together.opened(th, int(result))
@@ -197,14 +199,14 @@ func opens(p place, flags func(*thread) int) func(*tracer, *thread, int64) {
 // executes notes the name while the memory that holds it is still there.
 func executes(p place) func(*tracer, *thread) bool {
 	return func(t *tracer, th *thread) bool {
-		if t.endsOtherThreads(th); t.ledger == nil && !t.lists() {
+		if t.endsOtherThreads(th); t.ledger == nil && !t.follows() {
 			return true
 		}
 		var known bool
 		if th.name, known = th.path(p); !known {
-			t.unlisted(closedMemory)
-		} else if t.lists() { // with no name it runs an open file
-			t.listProgram(th.id, cmp.Or(th.name, "/proc/self/fd/"+strconv.Itoa(th.int(0))))
+			t.pass(Way{Unknown: closedMemory})
+		} else if t.follows() { // with no name it runs an open file
+			t.followProgram(th.id, cmp.Or(th.name, "/proc/self/fd/"+strconv.Itoa(th.int(0))))
 		}
 		return true
 	}
@@ -212,17 +214,6 @@ func executes(p place) func(*tracer, *thread) bool {
 
 func names(kind kind, p place) func(*tracer, *thread, int64) {
 	return func(t *tracer, th *thread, result int64) { t.named(th, kind, p, result) }
-}
-
-// links notes where a new symbolic link leads, since what is read through that is known only by the link's name.
-func links(p place) func(*tracer, *thread, int64) {
-	return func(t *tracer, th *thread, result int64) {
-		if t.named(th, written, p, result); result == 0 && t.Linked != nil {
-			link, _ := th.path(p)
-			target, _ := th.path(place{cwd, 0})
-			t.Linked(link, target)
-		}
-	}
 }
 
 // moves takes a missing name for the old one, though it may be the new one's folder.
@@ -242,12 +233,12 @@ func (t *tracer) named(th *thread, kind kind, p place, result int64) {
 	if result == -int64(unix.EMFILE) {
 		t.noFile(th)
 	}
-	if t.ledger == nil && !t.lists() && !mayBeFault(result) {
+	if t.ledger == nil && !t.follows() && !mayBeFault(result) {
 		return
 	}
 	path, known := th.path(p)
-	if known && t.lists() {
-		t.follow(th.id, path, result == -int64(unix.EACCES))
+	if known && t.follows() && result != -int64(unix.ENAMETOOLONG) {
+		t.pass(t.follow(th.id, path, result == -int64(unix.EACCES)))
 	}
 	if mayBeFault(result) && !isDevice(path) && (syscall.Errno(-result) != unix.EROFS || t.turnedReadOnly()) {
 		t.failed(path, result, true) // to find its disk would take another lookup
@@ -255,8 +246,7 @@ func (t *tracer) named(th *thread, kind kind, p place, result int64) {
 	switch errno := syscall.Errno(-result); {
 	case errno == unix.EFAULT || errno == unix.EBADF || errno == unix.ENAMETOOLONG || isRestart(result):
 	case !known && errno != unix.ENOTDIR:
-		t.record(incomplete, closedMemory)
-		t.unlisted(closedMemory)
+		t.losesSight(closedMemory)
 	case !known:
 	case errno == unix.ENOENT || errno == unix.ENOTDIR:
 		t.record(missing, path)
@@ -360,7 +350,7 @@ func setsUp(what string, opensFiles bool) func(*tracer, *thread, int64) {
 			t.tell(Unseen, "%s", what)
 		}
 		if result >= 0 && opensFiles {
-			t.record(incomplete, "the program uses "+what)
+			t.losesSight("the program uses " + what)
 		}
 	}
 }

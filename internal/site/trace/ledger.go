@@ -22,14 +22,6 @@ func Missed(record []byte) (path string, missed bool) {
 	return strings.CutPrefix(strings.TrimSuffix(string(record), "\x00"), string(missing))
 }
 
-// Listed returns the path of any record, and whether that says that it was listed.
-func Listed(record []byte) (path string, wasListed bool) {
-	if len(record) < 2 {
-		return "", false
-	}
-	return string(record[1 : len(record)-1]), kind(record[0]) == listed
-}
-
 const largestLedger = 64 << 20
 
 // anew is a name whose look-up has each record written once more, so that a program can tell its phases apart.
@@ -40,6 +32,12 @@ type ledger struct {
 	w       io.Writer
 	written map[string]bool
 	size    int
+}
+
+// losesSight says that the program may look up names unseen.
+func (t *tracer) losesSight(why string) {
+	t.record(incomplete, why)
+	t.pass(Way{Unknown: why})
 }
 
 // record adds to the ledger, if there is one.

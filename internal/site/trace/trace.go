@@ -43,8 +43,8 @@ type Options struct {
 	Tell func(Event, string)
 	// Ledger, if set, gets a record of every name that the program looks up.
 	Ledger io.Writer
-	// Linked, if set, hears of each symbolic link that the program makes. A relative target is taken from its working folder.
-	Linked func(link, target string)
+	// Passed, if set, hears of the way of each lookup, and then of what was opened or listed, before the thread goes on.
+	Passed func(Way)
 	// Shared says that the program has no namespaces. Its System V objects are then removed when it has ended.
 	Shared bool
 	// NoLoans keeps a debugger from a process that has crashed, which then stays traced.
@@ -97,6 +97,8 @@ const (
 	Unlisted
 	// Unchecked says that it may have got bytes of an input that were not held to their sums.
 	Unchecked
+	// Barred says that its site has kept it from the address in the details. The fence tells that, and not the tracer.
+	Barred
 	// Events is how many kinds there are that may speak against a run.
 	Events
 )

@@ -75,7 +75,7 @@ func newTracer(opts Options, p Program) *tracer {
 	t.began, t.places, t.together.asking = time.Now(), map[string]*placeState{}, map[int]bool{}
 	t.findSoftware()
 	for _, name := range opts.Searched {
-		t.follow(t.self, name, true)
+		t.pass(t.follow(t.self, name, true))
 	}
 	if opts.Ledger != nil {
 		t.ledger = &ledger{w: opts.Ledger, written: map[string]bool{}}
@@ -217,9 +217,9 @@ func (t *tracer) replaced(th *thread) {
 		first, _, _ := strings.Cut(string(args), "\x00")
 		t.record(found, first)
 	}
-	if t.lists() { // the machine may have an interpreter for any kind of file
+	if t.follows() { // the machine may have an interpreter for any kind of file
 		program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", th.id))
-		t.listRead(program)
+		t.opened(program)
 	}
 	th.call, th.finishing, t.started = nil, nil, true
 	if th.shared, th.borrows, th.replaced = nil, false, true; t.Companion != nil {

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -107,42 +105,6 @@ func (t *tracer) look(name string) (target string, _ error) {
 	return target, err
 }
 
-// follow lists what a thread's lookup of a name has passed, and returns where that ends, if anywhere.
-// denied says that the thread was kept out of a folder, as the tracer then may be.
-func (t *tracer) follow(thread int, name string, denied bool) (end string) {
-	const mostLinks = 40                          // as in Linux
-	if folder := t.folderOf(name); folder != "" { // the way there has no links
-		end = folder[:strings.LastIndexByte(folder, '/')]
-		name = name[len(end):]
-	}
-	for links := 0; name != "" && links <= mostLinks; {
-		var part string
-		switch part, name, _ = strings.Cut(name, "/"); {
-		case part == "" || part == ".":
-			continue
-		case part == "..":
-			end = end[:max(strings.LastIndexByte(end, '/'), 0)]
-			continue
-		case end == "/proc" && (part == "self" || part == "thread-self"):
-			part = strconv.Itoa(thread)
-		}
-		switch target, err := t.look(end + "/" + part); {
-		case err == nil:
-			if links, name = links+1, target+"/"+name; path.IsAbs(target) {
-				end = ""
-			}
-		case errors.Is(err, unix.EINVAL):
-			end += "/" + part
-		case errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || denied && errors.Is(err, unix.EACCES):
-			return ""
-		default:
-			t.unlisted(err.Error())
-			return ""
-		}
-	}
-	return end
-}
-
 // listRead lists a file or a folder as read, if it is of the software. Its name has no links.
 func (t *tracer) listRead(name string) {
 	if !t.inSoftware(name) {
@@ -151,35 +113,6 @@ func (t *tracer) listRead(name string) {
 	if _, _ = t.look(name); !t.places[name].read {
 		t.places[name].read = true
 		t.list(Read, name)
-	}
-}
-
-// listOpen follows a call that has opened a file.
-func (t *tracer) listOpen(th *thread, fd int) {
-	if name := th.file(fd); name == "" {
-		t.unlisted("a process has hidden a file that it has opened")
-	} else {
-		t.listRead(name)
-	}
-}
-
-// listProgram lists what the kernel reads to run a file.
-func (t *tracer) listProgram(thread int, name string) {
-	const mostInterpreters = 6 // as in Linux, and the loader
-	for range mostInterpreters + 1 {
-		if name = t.follow(thread, name, false); name == "" {
-			return
-		}
-		t.listRead(name)
-		next, err := interpreterOf(name)
-		if err != nil {
-			t.unlisted(err.Error())
-		}
-		if name = next; name == "" {
-			return
-		} else if !path.IsAbs(name) {
-			name = "/proc/self/cwd/" + name
-		}
 	}
 }
 

@@ -386,6 +386,38 @@ def library():
     assert open(shown + "/library").read() == version
 
 
+def commanded():
+    """Run a shell's command before the move, and again after it, where it must print the same unless the program has begun again."""
+    run = lambda: subprocess.run(["sh", "-c", sys.argv[3], "sh", shown], stdout=subprocess.PIPE, check=True).stdout
+    before = run()
+    yield
+    assert run() == before
+
+
+def queued():
+    os.mkfifo("queue")
+    reader, writer = os.open("queue", os.O_RDONLY | os.O_NONBLOCK), os.open("queue", os.O_WRONLY)
+    os.write(writer, b"items")
+    os.close(reader)
+    yield
+    assert os.read(os.open("queue", os.O_RDONLY | os.O_NONBLOCK), 9) == b"items"
+
+
+def aside():
+    os.mkdir("private", 0o700)
+    os.rename("sent", "private/moved")
+    os.rename("gone", "sent")
+    os.link("private/moved", "also")
+    for i in range(9):  # which would take the inodes of files that were made anew
+        open(f"{i}", "w").close()
+    yield
+    assert open("sent").read() == "" and os.path.samefile("also", "private/moved")
+    os.remove("also")
+    os.rename("sent", "gone")
+    os.rename("private/moved", "sent")
+    assert open("sent").read() == "as it was" and sorted(os.listdir())[9:] == ["gone", "moved.py", "private", "sent"]
+
+
 def unhidden():
     yield
     open("/proc/self/schedstat" if os.path.exists("/proc/self/schedstat") else "/proc/self/sched").read()
@@ -400,23 +432,23 @@ def mapped_only(name, then):
         return libc.mmap(None, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0)
 
 
-def grows():
+def partial():
     at = mapped_only("deleted", lambda file: os.remove(file.name))
     yield
-    assert ctypes.string_at(libc.mremap(ctypes.c_void_p(at), 4096, 8192, 1), 8192) == b"x" * 8192
+    assert ctypes.string_at(at, 4096) == b"x" * 4096
 
 
 def locked():
-    mapped_only("locked", lambda file: fcntl.flock(file, fcntl.LOCK_EX))
-    is_free = lambda: subprocess.run(["flock", "-n", "locked", "true"]).returncode == 0
+    mapped_only("/tmp/locked", lambda file: fcntl.flock(file, fcntl.LOCK_EX))
+    is_free = lambda: subprocess.run(["flock", "-n", "/tmp/locked", "true"]).returncode == 0
     assert not is_free()
     yield
-    print(is_free(), file=open("free", "w"))
+    assert not is_free()
 
 
 def holds(make):
     def program():
-        kept = make()
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(make()))  # or it could be saved just before it exits
         yield
 
     return program
@@ -448,6 +480,7 @@ terminal, large = holds(os.openpty), holds(lambda: os.urandom(16 << 20))
 def connected():
     with socket.create_server(("127.0.0.1", 0)) as server:
         ends = socket.create_connection(server.getsockname()), server.accept()
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(ends))
     yield
 
 

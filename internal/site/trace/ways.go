@@ -1,0 +1,113 @@
+package trace
+
+import (
+	"errors"
+	"path"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A name says little of what a program has got by it: that depends on each link on the way, and links change. So whoever must know
+// what a program has used, be it to check software, to reuse a result or to resume an image, goes by one walk, which the tracer
+// makes while the thread is stopped at its call.
+
+// A Way is what one lookup has passed. None of its paths has a link or a dot before its last part.
+type Way struct {
+	Links []Link
+	// End is where it has led, or with Missing set the first name that was not there.
+	End     string
+	Missing bool
+	// Opened says that the program may know End's bytes, and Listed that it has read its names.
+	Opened, Listed bool
+	// Unknown, if set, says why the program may have used names of which nothing is told.
+	Unknown string
+}
+
+// A Link is one on a way. Rest is what was left of the name after it.
+type Link struct{ At, Target, Rest string }
+
+// follows reports whether anybody wants the ways of names.
+func (t *tracer) follows() bool { return t.lists() || t.Passed != nil }
+
+func (t *tracer) pass(w Way) {
+	if w.Unknown != "" {
+		t.unlisted(w.Unknown)
+	}
+	if t.Passed != nil {
+		t.Passed(w)
+	}
+}
+
+// follow walks a name as a thread's lookup does. denied says that the thread was kept out of a folder, as the tracer then may be.
+func (t *tracer) follow(thread int, name string, denied bool) (w Way) {
+	const mostLinks = 40                          // as in Linux
+	if folder := t.folderOf(name); folder != "" { // the way there has no links
+		w.End = folder[:strings.LastIndexByte(folder, '/')]
+		name = name[len(w.End):]
+	}
+	for name != "" && len(w.Links) <= mostLinks {
+		var part string
+		switch part, name, _ = strings.Cut(name, "/"); {
+		case part == "" || part == ".":
+			continue
+		case part == "..":
+			w.End = w.End[:max(strings.LastIndexByte(w.End, '/'), 0)]
+			continue
+		case w.End == "/proc" && (part == "self" || part == "thread-self"):
+			part = strconv.Itoa(thread)
+		}
+		next := w.End + "/" + part
+		switch target, err := t.look(next); {
+		case err == nil:
+			if w.Links, name = append(w.Links, Link{next, target, name}), target+"/"+name; path.IsAbs(target) {
+				w.End = ""
+			}
+		case errors.Is(err, unix.EINVAL):
+			w.End = next
+		case errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || denied && errors.Is(err, unix.EACCES):
+			w.End, w.Missing = next, true
+			return w
+		default:
+			return Way{Unknown: err.Error()}
+		}
+	}
+	return w
+}
+
+// followOpen follows a call that has opened a file. Another thread may have changed a link since, so the kernel is asked too.
+func (t *tracer) followOpen(th *thread, fd int) {
+	if name := th.file(fd); name == "" {
+		t.pass(Way{Unknown: "a process has hidden a file that it has opened"})
+	} else {
+		t.opened(name)
+	}
+}
+
+// opened notes a file by a name that has no links.
+func (t *tracer) opened(name string) {
+	t.listRead(name)
+	t.pass(Way{End: name, Opened: true})
+}
+
+// followProgram notes what the kernel reads to run a file.
+func (t *tracer) followProgram(thread int, name string) {
+	const mostInterpreters = 6 // as in Linux, and the loader
+	for range mostInterpreters + 1 {
+		w := t.follow(thread, name, true)
+		if t.pass(w); w.End == "" || w.Missing {
+			return
+		}
+		t.opened(w.End)
+		next, err := interpreterOf(w.End)
+		if err != nil {
+			t.pass(Way{Unknown: err.Error()})
+		}
+		if name = next; name == "" {
+			return
+		} else if !path.IsAbs(name) {
+			name = "/proc/self/cwd/" + name
+		}
+	}
+}
