@@ -1,0 +1,18 @@
+# 7204 and 5460: a site's bar changed answers, and used up tries
+
+**Found by** an independent model tester, with two sites of which one had `--network grid-only`.
+
+**How they showed.** `curl -s URL | wc -l` committed 3 at one site and 0 at the other. A program that did heed the refusal failed in 22 of 24 jobs, while the other site ran it well.
+
+**Cause.** The fence answered `EACCES` and told nobody. And a job avoided a site only after three failures there, which are all its tries.
+
+**Fix.** The fence tells the pilot before it answers, whether or not the job is traced. The run ends with a new cause, `CAUSE_BARRED`, which costs no try and blames no pilot, and the job then prefers every other site.
+It does the same after two tries at one site, whatever failed there, so that no site has all three while another fits the job.
+[What counts as a bar](../what-counts-as-a-bar.md) has the choices.
+
+**Tests.** `job.TestARunThatHasMetItsSitesBarIsNotKept`, two stories in `retry/testdata/faults.txt`, `state.TestASiteThatIsAvoidedAsAWholeComesAfterEveryOther`, and the pilot's two tests of confinement.
+
+**Costs.** A program that only tries an address, and would do as well without it, no longer runs at a site that bars it. A job that fails everywhere waits for another site for its last try, for up to 240 leases.
+The new cause is logged only once every matchmaker knows it.
+
+**Still open.** A confined program is refused a UDP socket by a filter, unseen (`job.TestARunThatIsRefusedADatagramSocket`). And a site that only fails a task's jobs is still given its new ones.
