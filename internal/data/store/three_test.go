@@ -7,6 +7,7 @@ import (
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -24,6 +25,20 @@ func TestByDefaultAnOutputOutlivesUnseenDamageAndALostDisk(t *testing.T) {
 	g.mustRead(all)
 	g.start(holders[1])
 	g.awaitSites(3, all)
+}
+
+func TestWithTwoCopiesAnOutputOutlivesUnseenDamageAndALostDisk(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, patient(Config{}), "s0", "s1")
+	stored, damaged := g.putMany(1, 1)[0], g.stores[0]
+	damaged.stop() // so that nothing reads its copy in time
+	if !parceltest.Flip(t, damaged.Dir, output(stored.Object)["result"][:1000]) {
+		t.Fatal("found nothing to damage")
+	}
+	g.wipe(g.stores[1])
+	g.start(damaged)
+	whole := len(g.holders(stored))
+	bugtest.Shows(t, whole == 0, "104: with two copies, unseen rot and one lost disk lose an output", whole)
 }
 
 func TestAThirdCopyCrossesNoLinkThatItNeedNot(t *testing.T) {
