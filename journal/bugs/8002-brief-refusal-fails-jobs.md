@@ -10,4 +10,4 @@
 
 **Test.** `archive.TestAClosedFolderOrFileMakesReadersWait`, `archive.TestXRootDsRefusalSaysNothingOfAFile` and `origin.TestACopyThatItsServerRefusesIsNotCalledBad`.
 
-**Cost.** A job whose file is closed to the origin for good waits until somebody mends that or cancels it.
+**Cost.** A job whose file is closed to the origin for good waits until somebody mends that or cancels it. `dataset add` of a closed folder now tries for 30 s, and exits 75 with the cause.
