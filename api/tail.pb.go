@@ -30,7 +30,8 @@ type TailPoint struct {
 	Group         uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"` // as in Mark; only of a leader, and of a point that one says is committed
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`         // as in Mark; only of a leader, and of a point that one says is committed
+	Listing       uint64                 `protobuf:"fixed64,6,opt,name=listing,proto3" json:"listing,omitempty"` // only of a committed point: a hash of the grid's stores and their roster, as the leader then had them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +97,13 @@ func (x *TailPoint) GetIndex() uint64 {
 func (x *TailPoint) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *TailPoint) GetListing() uint64 {
+	if x != nil {
+		return x.Listing
 	}
 	return 0
 }
@@ -167,6 +175,8 @@ type TailStanding struct {
 	LedMs         int64                  `protobuf:"varint,10,opt,name=led_ms,json=ledMs,proto3" json:"led_ms,omitempty"` // when it last knew a leader to be at work, by its own clock
 	NowMs         int64                  `protobuf:"varint,11,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // by the same clock
 	Denials       *Directory             `protobuf:"bytes,14,opt,name=denials,proto3" json:"denials,omitempty"`           // as in JoinRequest, if asked for
+	Life          uint64                 `protobuf:"fixed64,15,opt,name=life,proto3" json:"life,omitempty"`               // random for each time that it has read its folder
+	Current       bool                   `protobuf:"varint,16,opt,name=current,proto3" json:"current,omitempty"`          // the group of its committed point has vouched for this life, so no old folder has made it forget anything
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +295,20 @@ func (x *TailStanding) GetDenials() *Directory {
 	return nil
 }
 
+func (x *TailStanding) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *TailStanding) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
 type TailEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -345,6 +369,7 @@ type TailAppend struct {
 	Committed     *TailPoint             `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"`
 	After         *TailPoint             `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"` // the entry before these; unset if the store is not asked to keep any
 	Entries       []*TailEntry           `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Vouches       uint64                 `protobuf:"fixed64,7,opt,name=vouches,proto3" json:"vouches,omitempty"` // a life of the store. Since that began, a majority has confirmed that this leader leads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +437,13 @@ func (x *TailAppend) GetEntries() []*TailEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *TailAppend) GetVouches() uint64 {
+	if x != nil {
+		return x.Vouches
+	}
+	return 0
 }
 
 type TailAck struct {
@@ -563,16 +595,17 @@ var File_api_tail_proto protoreflect.FileDescriptor
 
 const file_api_tail_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tail.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"s\n" +
+	"\x0eapi/tail.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"\x8d\x01\n" +
 	"\tTailPoint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"?\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x18\n" +
+	"\alisting\x18\x06 \x01(\x06R\alisting\"?\n" +
 	"\vTailRequest\x12\x16\n" +
 	"\x06settle\x18\x01 \x01(\bR\x06settle\x12\x18\n" +
-	"\adenials\x18\x02 \x01(\bR\adenials\"\xc4\x03\n" +
+	"\adenials\x18\x02 \x01(\bR\adenials\"\xf2\x03\n" +
 	"\fTailStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06leader\x18\x02 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x120\n" +
@@ -586,17 +619,20 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x06led_ms\x18\n" +
 	" \x01(\x03R\x05ledMs\x12\x15\n" +
 	"\x06now_ms\x18\v \x01(\x03R\x05nowMs\x12,\n" +
-	"\adenials\x18\x0e \x01(\v2\x12.tess.v1.DirectoryR\adenialsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"7\n" +
+	"\adenials\x18\x0e \x01(\v2\x12.tess.v1.DirectoryR\adenials\x12\x12\n" +
+	"\x04life\x18\x0f \x01(\x06R\x04life\x12\x18\n" +
+	"\acurrent\x18\x10 \x01(\bR\acurrentJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"7\n" +
 	"\tTailEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xf5\x01\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\x8f\x02\n" +
 	"\n" +
 	"TailAppend\x12*\n" +
 	"\x06leader\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x12+\n" +
 	"\x05claim\x18\x02 \x01(\v2\x15.tess.v1.TailStandingR\x05claim\x120\n" +
 	"\tcommitted\x18\x03 \x01(\v2\x12.tess.v1.TailPointR\tcommitted\x12(\n" +
 	"\x05after\x18\x04 \x01(\v2\x12.tess.v1.TailPointR\x05after\x12,\n" +
-	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentriesJ\x04\b\x06\x10\a\"n\n" +
+	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentries\x12\x18\n" +
+	"\avouches\x18\a \x01(\x06R\avouchesJ\x04\b\x06\x10\a\"n\n" +
 	"\aTailAck\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x1f\n" +

@@ -77,8 +77,8 @@ func (s *Succession) overtaken(name string, store *api.TailStanding, askedMs int
 	return store.LedMs != 0 && unled >= 0 && unled < askedMs-s.MadeMs
 }
 
-// forgetful names the stores that may have had more than they have: their log is damaged, or their disk is empty.
-func forgetful(heard map[string]*api.TailStanding) []string {
+// emptied names the stores that may have had more than they have: their log is damaged, or their disk is empty.
+func emptied(heard map[string]*api.TailStanding) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(heard)), func(name string) bool { return !forgot(heard[name]) })
 }
 

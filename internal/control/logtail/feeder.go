@@ -133,6 +133,14 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 	after := f.office.resume(standing, f.Log.Holds)
 	f.update(f.office, func() { f.office.claimed(f.name, after != nil) })
 
+	// The store may have forgotten a later leader, so this one vouches for it only once it has made sure that there is none.
+	var vouches atomic.Uint64
+	calls.Go(func() error {
+		if f.Log.Barrier(ctx) == nil { // which fails only with the leadership
+			vouches.Store(standing.Life)
+		}
+		return nil
+	})
 	var wantsState atomic.Bool
 	pace := &lag{passed: 1} // the claim
 	calls.Go(func() error {
@@ -149,7 +157,7 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 			f.acked(f.office, f.name, ack)
 		}
 	})
-	calls.Go(func() error { return f.send(ctx, stream, after, &wantsState, pace) })
+	calls.Go(func() error { return f.send(ctx, stream, after, &wantsState, &vouches, pace) })
 	return calls.Wait()
 }
 
@@ -184,8 +192,8 @@ func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
 }
 
 // send passes on the log after an entry, or begins with the state if that is nil.
-func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, wantsState *atomic.Bool, pace *lag) error {
-	var told uint64
+func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, wantsState *atomic.Bool, vouches *atomic.Uint64, pace *lag) error {
+	var told, vouched uint64
 	var sent, rebasedAt time.Time
 	ticker := time.NewTicker(review)
 	defer ticker.Stop()
@@ -199,6 +207,7 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 			f.sending = true
 			f.wanted <- struct{}{}
 		}
+		life := vouches.Load() // before the committed index is read
 		m, err := f.next(keeps, after)
 		if errors.Is(err, replica.ErrCompacted) {
 			after = nil
@@ -209,6 +218,8 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 		wait := heartbeat
 		if !inOffice { // a committed point would set the store against any other history
 			m.Committed = nil
+		} else if m.Vouches = life; life != vouched {
+			wait = 0
 		} else if m.Committed.Index > told && keeps {
 			wait = keeperLag
 		}
@@ -217,7 +228,7 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 			if err := stream.Send(m); err != nil {
 				<-ctx.Done() // Receive says why
 			}
-			told, sent, wasKeeper = m.Committed.GetIndex(), time.Now(), keeper
+			told, vouched, sent, wasKeeper = m.Committed.GetIndex(), m.Vouches, time.Now(), keeper
 		}
 		if n := len(m.Entries); n > 0 && ctx.Err() == nil {
 			after = after.At(m.Entries[n-1].Term, after.Index+uint64(n))
@@ -254,7 +265,7 @@ func alreadyGrown() <-chan struct{} {
 func (f *feeder) next(keeps bool, after *api.TailPoint) (*api.TailAppend, error) {
 	self := f.office.self
 	committed, err := f.Log.Committed(self.Term)
-	m := &api.TailAppend{Leader: self, Committed: f.office.committed(committed)}
+	m := &api.TailAppend{Leader: self, Committed: f.office.committed(committed, f.listing())}
 	if err != nil || !keeps || after == nil {
 		return m, err
 	}

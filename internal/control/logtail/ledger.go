@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/replica/core"
 )
 
 // Tag is the machine's tag in the log and the prefix of its key.
@@ -94,6 +95,12 @@ func (l *Ledger) lastTerm() uint64 {
 		return l.Reigns[n-1].Term
 	}
 	return 0
+}
+
+// leftEra reports whether the first reign after a point's term began a new era.
+func (l *Ledger) leftEra(p *api.TailPoint) bool {
+	i := slices.IndexFunc(l.GetReigns(), func(r *Reign) bool { return r.Term > p.GetTerm() })
+	return i >= 0 && core.Era(l.Reigns[i].Term) > core.Era(p.GetTerm())
 }
 
 // lacks reports whether a point that a leader of this group has called committed may not be in the past of this ledger, whose

@@ -21,8 +21,12 @@ var (
 	errRestored     = errors.New("it follows matchmakers that were restored since. Stop these, and start them with empty folders")
 	errOtherLeader  = errors.New("other matchmakers have claimed it")
 	errOvertaken    = errors.New("the grid has gone on since this restore. Stop all matchmakers, and restore again")
+	errForgot       = errors.New("it has lost its copy of the log")
 	errUntried      = errors.New("it has not answered yet")
 )
+
+// ErrReplaced is why a leader answers nobody once a store has turned to a restored group.
+var ErrReplaced = errors.New("these matchmakers have been replaced")
 
 // ErrNoStores is why a new grid cannot keep its log yet.
 var ErrNoStores = errors.New("fewer than two stores have joined, and the matchmakers confirm nothing until two stores have a copy")
@@ -31,14 +35,16 @@ var ErrNoStores = errors.New("fewer than two stores have joined, and the matchma
 type office struct {
 	self   *api.TailPoint
 	ledger *Ledger
-	stores map[string]*store
+	stores map[string]*store // nil until they are listed
 	// small says that the group has one or two voters now, and doubted that it had when this leader's process started.
 	// All its disks may then be old, and only the stores can tell.
 	small, doubted bool
 	// unproven says that this leader's era began on the stores' word, and that no leader of it is known to have claimed them.
 	unproven bool
-	began    uint64 // an entry of this leader's term
-	held     uint64 // how far the log is confirmed
+	// proved says that the doubt has ended: the stores that this leader has claimed would have known of any entry that it lacks.
+	proved bool
+	began  uint64 // an entry of this leader's term
+	held   uint64 // how far the log is confirmed
 }
 
 type store struct {
@@ -47,11 +53,13 @@ type store struct {
 	namedAt      uint64 // the log up to here names it, at this address
 	hasLog       bool   // its folder had a copy when it was looked at
 	declaredLost bool   // and it is still on the roster
+	excused      bool   // an operator has told this leader not to wait for its word
 
 	trouble  error  // why it is not claimed
 	lookedAt uint64 // how far the log was committed when it last answered
-	approved bool   // it has had nothing against this leader
-	fenced   bool   // it has been claimed at some time
+	approved word   // of its last answer, if that had nothing against this leader
+	fenced   word   // the best of those on which it has been claimed
+	left     bool   // when it last answered, it followed a later group
 	resumes  bool   // the leader's log has what it lacks
 	short    bool   // of room
 	owed     uint64 // the index up to which it is to be sent the log even if it is not chosen, since it counts as damaged until then
@@ -63,7 +71,7 @@ type store struct {
 }
 
 func newOffice(self *api.TailPoint, ledger *Ledger, doubted bool) *office {
-	return &office{self: self, ledger: ledger, doubted: doubted, small: doubted, unproven: core.Era(self.Term) > 0, stores: map[string]*store{}}
+	return &office{self: self, ledger: ledger, doubted: doubted, small: doubted, unproven: core.Era(self.Term) > 0}
 }
 
 // list takes the stores of a directory, which the log has by an index. What was known of one holds only while it keeps its address.
@@ -112,23 +120,33 @@ func (o *office) count(counts func(*store) bool) (n int) {
 
 // judge says why a store must not be claimed, if so. committed is the leader's index from after the store spoke, and askedMs its time from before.
 func (o *office) judge(name string, s *api.TailStanding, committed uint64, askedMs int64) error {
+	judged := o.store(name)
+	judged.left = s.Committed.CompareGroup(o.self) > 0
+	otherHistory := s.Committed.CompareGroup(o.self) == 0 && o.ledger.lacks(s.Committed, o.self.At(o.self.Term, committed))
+	// A leader in office has every confirmed entry. What an era has begun without is thus something that this store alone was sent.
+	yields := o.inOffice() && o.ledger.leftEra(s.Committed)
 	switch {
-	case s.Committed.CompareGroup(o.self) > 0:
+	case judged.left:
 		return errRestored
 	case o.ledger.GetSuccession().overtaken(name, s, askedMs):
 		return errOvertaken
-	case s.Committed.CompareGroup(o.self) == 0 && o.ledger.lacks(s.Committed, o.self.At(o.self.Term, committed)):
+	case otherHistory && !yields:
 		return errOtherHistory
 	case s.Leader.Compare(o.self) > 0, s.Leader.Compare(o.self) == 0 && s.Leader.Run != o.self.Run:
 		return errOtherLeader
 	}
-	judged := o.store(name)
-	judged.approved, judged.hasLog, judged.lookedAt = true, s.Base != nil, committed
+	judged.approved, judged.hasLog, judged.lookedAt = o.worth(name, s), s.Base != nil, committed
+	if o.ledger.GetSuccession() != nil { // the restore has weighed the stores, and has skipped what they may have forgotten
+		judged.approved = current
+	}
 	if s.Committed.CompareGroup(o.self) == 0 && core.Era(s.Committed.GetTerm()) == core.Era(o.self.Term) { // which only a leader in office sends
 		o.unproven = false
 	}
 	if s.Damaged {
 		judged.owed = committed
+	}
+	if failed(judged.trouble) && !o.mayClaim() { // it is the others that it now waits for
+		judged.trouble = errUntried
 	}
 	return nil
 }
@@ -140,48 +158,55 @@ func (o *office) awaited(passes func(*store) bool) []string {
 
 // mayClaim reports whether enough stores have been judged. A claim shuts out other leaders, which one that will never serve should not do.
 func (o *office) mayClaim() bool {
-	approved := func(s *store) bool { return s.approved }
-	return len(o.awaited(approved)) == 0 && !o.inDoubt(approved) && (o.ledger.GetSuccession() == nil || o.consent(approved))
+	if o.ledger.GetSuccession() != nil {
+		return o.consent(whenJudged)
+	}
+	return !o.inDoubt(whenJudged)
 }
 
-// consent reports whether a restored group could serve with the stores that pass a test. The restore may have heard none of them.
-func (o *office) consent(passes func(*store) bool) bool {
-	return o.count(passes) >= min(2, len(o.stores)) && !o.inDoubt(passes)
+func whenJudged(s *store) word  { return max(s.approved, s.fenced) }
+func whenClaimed(s *store) word { return s.fenced }
+
+// consent reports whether a restored group could serve with the stores that have spoken. The restore may have heard none of them.
+func (o *office) consent(said func(*store) word) bool {
+	spoke := func(s *store) bool { return said(s) > silent }
+	return len(o.awaited(spoke)) == 0 && o.count(spoke) >= min(2, len(o.stores)) && !o.inDoubt(said)
 }
 
-// inDoubt reports whether this leader may lack an entry that only the stores which fail a test know of.
-func (o *office) inDoubt(passes func(*store) bool) bool {
-	return (o.doubted || o.unproven) && o.couldHide(passes)
-}
-
-// couldHide reports whether the stores that fail a test could have confirmed an entry. Those that are not on this leader's roster may be on a later one.
-func (o *office) couldHide(passes func(*store) bool) bool {
-	return o.twoZones(func(s *store) bool { return !passes(s) }) || len(o.stores) > 0 && o.count(passes) == 0
+// inDoubt reports whether this leader may lack a confirmed entry, for all that the stores have said.
+func (o *office) inDoubt(said func(*store) word) bool {
+	return (o.doubted || o.unproven) && !o.proved && o.couldHide(said)
 }
 
 // claimed notes that a store now takes no earlier leader's entries.
 func (o *office) claimed(name string, resumes bool) {
 	s := o.store(name)
-	s.trouble, s.fenced, s.resumes, s.lagging, s.held = nil, true, resumes, false, 0
+	s.trouble, s.fenced, s.resumes, s.lagging, s.held = nil, max(s.fenced, s.approved, forgetful), resumes, false, 0
+	o.noteProof()
 	o.choose()
 }
 
 // maySucceed reports whether the succession is to be ended. Until then the stores keep the old group's log, for another restore.
 func (o *office) maySucceed() bool {
-	succession, fenced := o.ledger.GetSuccession(), func(s *store) bool { return s.fenced }
-	return succession != nil && !succession.Drill && len(o.awaited(fenced)) == 0 && o.consent(fenced)
+	succession := o.ledger.GetSuccession()
+	return succession != nil && !succession.Drill && o.consent(whenClaimed)
 }
 
 // inOffice reports whether no other history can still count on the stores. Until then they are sent nothing but claims.
 func (o *office) inOffice() bool {
-	return o.ledger.GetSuccession() == nil && !o.inDoubt(func(s *store) bool { return s.fenced })
+	return o.ledger.GetSuccession() == nil && !o.inDoubt(whenClaimed)
 }
+
+// noteProof keeps a store that joins later from raising the doubt anew.
+func (o *office) noteProof() { o.proved = o.stores != nil && o.inOffice() }
 
 // lost notes that a store's claim has failed or ended.
 func (o *office) lost(name string, why error) {
 	s := o.store(name)
 	s.trouble, s.held = why, 0
-	s.approved, s.broke = s.approved && !objects(why), true
+	if s.broke = true; objects(why) {
+		s.approved = silent
+	}
 	o.choose()
 }
 
@@ -233,9 +258,9 @@ func (o *office) resume(s *api.TailStanding, holds func(term, index uint64) bool
 }
 
 // committed returns the point at which this leader has committed an entry of its own term.
-func (o *office) committed(index uint64) *api.TailPoint {
+func (o *office) committed(index, listing uint64) *api.TailPoint {
 	p := o.self.At(o.self.Term, index)
-	p.Run = o.self.Run
+	p.Run, p.Listing = o.self.Run, listing
 	return p
 }
 
@@ -260,7 +285,7 @@ func (o *office) cramped() bool {
 }
 
 func (o *office) replaced() bool {
-	return o.count(func(s *store) bool { return errors.Is(s.trouble, errRestored) }) > 0
+	return o.count(func(s *store) bool { return s.left }) > 0
 }
 
 // advance returns how far the log may be told.
@@ -285,11 +310,11 @@ func (o *office) keeping() bool {
 func (o *office) stalled() error {
 	hopeful := func(s *store) bool { return s.trouble == nil || errors.Is(s.trouble, errUntried) }
 	switch {
+	case o.replaced():
+		return fmt.Errorf("%w: %s", ErrReplaced, o.troublesOf(func(s *store) bool { return s.left }))
 	case len(o.stores) < 2:
 		return ErrNoStores
-	case o.replaced():
-		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
-	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
+	case len(o.awaited(func(s *store) bool { return s.fenced > silent || hopeful(s) })) > 0:
 		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them. Start it, or if it is lost, restore again with --without: %s", o.troubles(failed))
 	case o.count(hopeful) < 2:
 		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, or make room on them: %s", o.troubles(failed))
@@ -299,11 +324,23 @@ func (o *office) stalled() error {
 	case !o.suffice(hopeful):
 		return fmt.Errorf("the matchmakers confirm nothing until stores at two sites have a copy, one of them central if there are fewer than three matchmakers. Start the stores: %s", o.troubles(failed))
 	}
-	if o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }) {
-		return fmt.Errorf("after this start, the matchmakers confirm nothing while the silent stores could know more than they. Start those, with empty folders if their disks are gone for good, or remove them: %s",
-			o.troublesOf(func(s *store) bool { return !s.approved && failed(s.trouble) }))
+	return o.awaitsProof()
+}
+
+// awaitsProof names the stores that keep this leader in doubt, if those that are yet to answer cannot end it.
+func (o *office) awaitsProof() error {
+	atBest := func(s *store) word {
+		if whenJudged(s) == silent && !failed(s.trouble) {
+			return current
+		}
+		return whenJudged(s)
 	}
-	return nil
+	if !o.inDoubt(atBest) {
+		return nil
+	}
+	hiders := o.hiders(atBest)
+	return fmt.Errorf("after this start, the matchmakers confirm nothing while the silent stores could know more than they. Start those on their own disks. "+
+		"If they are gone, and no matchmaker's disk is an old copy, run `tess admin quorum lost NAME` for each: %s", o.troublesOf(func(s *store) bool { return hiders[s] }))
 }
 
 // awaitsTheOld names the stores whose word the new ones need.
@@ -329,8 +366,13 @@ func (o *office) troublesOf(shown func(*store) bool) string {
 	const most = 5
 	var lines []string
 	for _, name := range slices.Sorted(maps.Keys(o.stores)) {
-		if s := o.stores[name]; shown(s) && len(lines) < most {
-			lines = append(lines, fmt.Sprintf("%s: %v", name, s.trouble))
+		s := o.stores[name]
+		why := s.trouble
+		if whenJudged(s) == forgetful && !failed(why) {
+			why = errForgot
+		}
+		if shown(s) && len(lines) < most {
+			lines = append(lines, fmt.Sprintf("%s: %v", name, why))
 		}
 	}
 	return strings.Join(lines, "; ")

@@ -18,9 +18,16 @@ func rosterOf(nodes ...*api.Node) *Roster {
 	return r
 }
 
+func firstReigns() []*Reign { return []*Reign{{Term: 1, Index: 1}, {Term: 2, Index: 3}} }
+
+// running returns the standing of a store that has run since the last leader vouched for it.
+func (o *office) running() *api.TailStanding {
+	return &api.TailStanding{Leader: o.self.At(1, 0), Committed: o.self.At(1, 2), Current: true}
+}
+
 // enrolled returns an office with these stores on its roster.
 func enrolled(small bool, nodes ...*api.Node) *office {
-	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true, Roster: rosterOf(nodes...)}, small)
+	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true, Roster: rosterOf(nodes...), Reigns: firstReigns()}, small)
 	o.list(nodes, 1)
 	return o
 }
@@ -101,7 +108,7 @@ func TestASmallGroupNeedsAllStoresButOne(t *testing.T) {
 		if o.mayClaim() || o.inOffice() {
 			t.Errorf("it goes on before it has heard store %s", name)
 		}
-		if err := o.judge(name, new(api.TailStanding), 3, 0); err != nil {
+		if err := o.judge(name, o.running(), 3, 0); err != nil {
 			t.Fatal(err)
 		}
 		o.claimed(name, false)
@@ -137,7 +144,7 @@ func testDoesWithout(t *testing.T, site, region string) {
 	turn := func(held uint64, up, down string) {
 		for i := range up {
 			o.lost(down[i:i+1], errors.New("no answer"))
-			check(o.judge(up[i:i+1], new(api.TailStanding), 3, 0))
+			check(o.judge(up[i:i+1], o.running(), 3, 0))
 			o.claimed(up[i:i+1], false)
 			o.acked(up[i:i+1], &api.TailAck{Held: held})
 		}
@@ -155,10 +162,10 @@ func TestASmallGroupDoesWithoutARegionOnlyOnceItHasARoster(t *testing.T) {
 	for _, upgraded := range []bool{false, true} {
 		o := enrolled(true, &api.Node{Name: "0", Site: "a"}, &api.Node{Name: "1", Site: "b"}, &api.Node{Name: "2", Region: "r"}, &api.Node{Name: "3", Region: "r"})
 		if !upgraded {
-			o.take(&Ledger{Required: true})
+			o.take(&Ledger{Required: true, Reigns: firstReigns()})
 		}
-		check(o.judge("0", new(api.TailStanding), 9, 0))
-		if check(o.judge("1", new(api.TailStanding), 9, 0)); o.mayClaim() != upgraded {
+		check(o.judge("0", o.running(), 9, 0))
+		if check(o.judge("1", o.running(), 9, 0)); o.mayClaim() != upgraded {
 			t.Errorf("with a roster: %t, it goes on: %t", upgraded, !upgraded)
 		}
 	}

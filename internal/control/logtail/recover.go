@@ -116,7 +116,7 @@ func (v *survey) furthest(ctx context.Context, backup *State, replay Replay) (r 
 		v.learn(r.Registry.GetDirectory())
 	}
 	// Two stores had every confirmed entry, so the log of one may be missing.
-	empty := forgetful(v.heard)
+	empty := emptied(v.heard)
 	missing := v.lost() + len(empty)
 	if missing > 1 && len(empty) > 0 && r.Ledger.GetRequired() && !v.BackupOnly {
 		return nil, fmt.Errorf("these stores have lost their copy of the log, and may have had the newest of what users were told: %s. "+

@@ -76,13 +76,17 @@ func (o *office) declareLost(name string) error {
 	s := o.stores[name]
 	if s == nil {
 		return fmt.Errorf("no store is named %q", name)
-	} else if o.counts(s) && !failed(s.trouble) {
+	}
+	awaited := o.inDoubt(whenJudged) && o.hiders(whenJudged)[s]
+	emptied := awaited && whenJudged(s) == forgetful
+	if o.counts(s) && !failed(s.trouble) && !emptied {
 		return fmt.Errorf("%s is answering, so it is not lost", name)
 	}
-	if o.ledger.GetRoster() == nil {
+	if o.ledger.GetRoster() == nil && !awaited {
 		return errors.New("every store counts until all the matchmakers have been upgraded, so there is no need")
 	}
-	s.declaredLost = o.seated(s)
+	s.excused = awaited
+	s.declaredLost = o.ledger.GetRoster() != nil && o.seated(s)
 	return nil
 }
 
@@ -102,6 +106,7 @@ func (o *office) take(ledger *Ledger) {
 			s.zone = zone(s.node)
 		}
 	}
+	o.noteProof()
 	o.choose()
 }
 

@@ -52,36 +52,16 @@ func TestAnEmptyFolderAtANewAddressDoesNotCountByItsName(t *testing.T) {
 	}
 }
 
-func TestTheStoresTestifyUnlessTheRestCouldHaveConfirmedAnEntry(t *testing.T) {
-	for answering, want := range map[string]bool{"0123": true, "23": true, "012": true, "01": false, "02": false, "2e": false} {
-		o, heard := following("a", "a", "b", "c"), map[string]*api.TailStanding{}
-		for name := range o.stores {
-			o.lost(name, errBroken)
-		}
-		for _, name := range answering {
-			if name == 'e' { // its disk is empty
-				heard["3"] = new(api.TailStanding)
-			} else {
-				heard[string(name)] = &api.TailStanding{Leader: o.self.At(4, 0), Committed: o.self.At(3, uint64(name))}
-			}
-		}
-		got, err := o.testimony(heard)
-		if (err == nil) != want || want && (got.Term != 4 || got.Committed.Index != uint64(answering[len(answering)-1])) {
-			t.Errorf("the stores %s give %v, %v", answering, got, err)
-		}
-	}
-}
-
 func TestTheFirstLeaderOfAnEraSendsNothingUntilItHasClaimedAllStoresButOne(t *testing.T) {
 	const term = 1 << 40
 	for last, want := range map[uint64]bool{3: false, term: true} {
 		nodes := storesAt("a", "b", "c", "d")
 		o := newOffice(&api.TailPoint{Group: 1, Term: term + 1}, &Ledger{Roster: rosterOf(nodes...), Reigns: []*Reign{{Term: last, Index: 1}, {Term: term + 1, Index: 5}}}, false)
 		o.list(nodes, 5)
-		if o.hear(6, &api.TailStanding{Committed: o.self.At(last, 2)}, "0", "1"); o.inOffice() != want {
+		if o.hear(6, &api.TailStanding{Committed: o.self.At(last, 2), Current: true}, "0", "1"); o.inOffice() != want {
 			t.Errorf("after a leader of era %d, two stores of four will do: %t", core.Era(last), !want)
 		}
-		if o.hear(6, new(api.TailStanding), "2"); !o.inOffice() {
+		if o.hear(6, &api.TailStanding{Committed: o.self.At(last, 2), Current: true}, "2"); !o.inOffice() {
 			t.Error("it waits for the last store")
 		}
 	}

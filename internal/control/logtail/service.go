@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -54,9 +55,10 @@ type Service struct {
 	entries, states *http.Transport
 
 	mu      sync.Mutex
-	office  *office        // nil unless this member leads
-	told    *replica.Still // the newest state that an Await has let out under this office
-	changed chan struct{}  // closed and replaced when the office has anything new to say
+	office  *office                // nil unless this member leads
+	told    *replica.Still         // the newest state that an Await has let out under this office
+	listed  atomic.Pointer[listed] // the last listing that was worked out
+	changed chan struct{}          // closed and replaced when the office has anything new to say
 }
 
 // New returns a Service, which the caller closes.
@@ -75,6 +77,23 @@ func (s *Service) Close() {
 
 // Transport is what entries travel on. A member that keeps it connected needs no handshakes when it comes to lead.
 func (s *Service) Transport() http.RoundTripper { return s.entries }
+
+type listed struct {
+	directory *api.Directory
+	roster    *Roster
+	listing   uint64
+}
+
+// listing is that of the machines' state.
+func (s *Service) listing() uint64 {
+	now := listed{directory: s.Registry.State().GetDirectory(), roster: s.Machine.Ledger().GetRoster()}
+	if last := s.listed.Load(); last != nil && last.directory == now.directory && last.roster == now.roster {
+		return last.listing
+	}
+	now.listing = listing(now.directory.Servers(api.Role_ROLE_STORE, ""), now.roster)
+	s.listed.Store(&now)
+	return now.listing
+}
 
 // update runs fn on an office, and wakes those that wait for it.
 func (s *Service) update(o *office, fn func()) {
@@ -173,6 +192,16 @@ func (s *Service) Stalled() error {
 	return o.stalled()
 }
 
+// Replaced returns an error if this leader knows that a restore has put other matchmakers in its place.
+func (s *Service) Replaced() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.office == nil || !s.office.replaced() {
+		return nil
+	}
+	return s.office.stalled()
+}
+
 // Unkept reports whether the stores could not keep a new entry, though they may have all so far.
 func (s *Service) Unkept() bool {
 	s.mu.Lock()
@@ -238,6 +267,8 @@ func (s *Service) DeclareLost(ctx context.Context, name string) error {
 	o, err := s.office, replica.ErrNotLeader
 	if o != nil {
 		err = o.declareLost(name)
+		o.noteProof()
+		s.wake()
 	}
 	s.mu.Unlock()
 	if err != nil {
@@ -291,6 +322,10 @@ func (s *Service) Lead(ctx context.Context) {
 	for ticker := time.NewTicker(review); ; {
 		var next *Command
 		d, mayEnrol := s.Registry.State().GetDirectory(), s.MayEnrol()
+		// The entry that names a store may have gone out before it was applied, with the listing from before. This one carries the new.
+		if roster := s.Machine.Ledger().GetRoster(); roster != nil && listed != nil && storesDiffer(listed, d) && s.propose(ctx, &Command{Kind: &Command_Roster{roster}}) != nil {
+			return
+		}
 		committed, err := s.Log.Committed(mark.Term) // after d, so that it covers that
 		if err != nil {
 			return
@@ -335,6 +370,10 @@ func (s *Service) Lead(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func storesDiffer(a, b *api.Directory) bool {
+	return a != b && listing(a.Servers(api.Role_ROLE_STORE, ""), nil) != listing(b.Servers(api.Role_ROLE_STORE, ""), nil)
 }
 
 // propose fails only when ctx has ended.

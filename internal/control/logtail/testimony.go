@@ -16,30 +16,37 @@ import (
 const testimonyWait = 2 * time.Second
 
 var (
-	errNoRoster = errors.New("a matchmaker of release 0.8 could still come to lead")
-	errForgot   = errors.New("it has lost its copy of the log")
+	errNoRoster    = errors.New("a matchmaker of release 0.8 could still come to lead")
+	errOtherStores = errors.New("the grid's stores have changed since the last entry that this matchmaker has applied")
 )
 
 // testimony says how far the log is committed, if the stores that have been heard must know of every confirmed entry.
-func (o *office) testimony(heard map[string]*api.TailStanding) (*replica.Testimony, error) {
+// The asker's state is at applied, and has the listing own.
+func (o *office) testimony(heard map[string]*api.TailStanding, applied *api.TailPoint, own uint64) (*replica.Testimony, error) {
 	t := new(replica.Testimony)
 	var furthest *api.TailPoint
 	for name, s := range heard {
-		switch {
-		case s.Committed.CompareGroup(o.self) > 0:
+		if s.Committed.CompareGroup(o.self) > 0 {
 			return nil, fmt.Errorf("%s: %w", name, errRestored)
-		case forgot(s) || s.Leader.CompareGroup(o.self) != 0:
-			o.store(name).trouble = errForgot
-			continue
-		case s.Committed.CompareGroup(o.self) == 0 && s.Committed.Compare(furthest) > 0:
+		}
+		asked := o.store(name)
+		asked.trouble, asked.approved = nil, o.worth(name, s)
+		if s.Leader.CompareGroup(o.self) == 0 {
+			t.Term = max(t.Term, s.Leader.Term)
+		} else { // it never came to follow this group, or has forgotten that
+			asked.approved = min(asked.approved, forgetful)
+		}
+		if s.Committed.CompareGroup(o.self) == 0 && s.Committed.Compare(furthest) > 0 {
 			furthest = s.Committed
 		}
-		o.store(name).trouble, t.Term = nil, max(t.Term, s.Leader.Term)
 	}
-	if len(o.stores) == 0 {
+	switch hiders := o.hiders(whenJudged); {
+	case len(o.stores) == 0:
 		return nil, ErrNoStores
-	} else if o.couldHide(func(s *store) bool { return s.trouble == nil }) {
-		return nil, fmt.Errorf("these could know more: %s", o.troubles(failed))
+	case len(hiders) > 0:
+		return nil, fmt.Errorf("these could know more, with another that is silent or has restarted since the last leader: %s", o.troublesOf(func(s *store) bool { return hiders[s] }))
+	case applied.Compare(furthest) < 0 && furthest.Listing != own:
+		return nil, errOtherStores
 	}
 	t.Committed = &core.Position{Term: furthest.GetTerm(), Index: furthest.GetIndex()}
 	return t, nil
@@ -47,6 +54,7 @@ func (o *office) testimony(heard map[string]*api.TailStanding) (*replica.Testimo
 
 // Testify asks the stores, for a majority of the matchmakers that has no leader. It changes nothing on them.
 func (s *Service) Testify(ctx context.Context) (*replica.Testimony, error) {
+	applied := s.Log.Applied() // before the state, which may only be later
 	state, ledger := s.Registry.State(), s.Machine.Ledger()
 	if ledger.GetRoster() == nil {
 		return nil, errNoRoster
@@ -76,5 +84,5 @@ func (s *Service) Testify(ctx context.Context) (*replica.Testimony, error) {
 		})
 	}
 	calls.Wait()
-	return o.testimony(heard)
+	return o.testimony(heard, o.self.At(applied.GetTerm(), applied.GetIndex()), listing(stores, ledger.Roster))
 }

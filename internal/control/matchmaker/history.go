@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
@@ -36,6 +37,8 @@ type historyGuard struct {
 	started time.Time
 	// confirmed is the only point that servers are shown, since a history that the stores lack may yet be given up.
 	confirmed func() *api.Mark
+	// replaced fails once a store is known to follow a restored group.
+	replaced func() error
 	// restored is whether the group began with a backup.
 	restored bool
 	// firstCall is when this process was first called as leader.
@@ -45,18 +48,21 @@ type historyGuard struct {
 	objectors map[string]time.Time
 }
 
-func newHistoryGuard(n *node.Node, log *replica.Replica, members *registry.Machine, confirmed func() *api.Mark) *historyGuard {
+func newHistoryGuard(n *node.Node, log *replica.Replica, members *registry.Machine, tail *logtail.Service) *historyGuard {
 	n.SetHistory(func() *api.History {
 		return &api.History{Newest: &api.Mark{Group: log.Mark().Group}, Address: n.Address}
 	})
 	return &historyGuard{
-		node: n, log: log, confirmed: confirmed, invited: n.Invited(), started: time.Now(), objectors: map[string]time.Time{},
+		node: n, log: log, confirmed: tail.Mark, replaced: tail.Replaced, invited: n.Invited(), started: time.Now(), objectors: map[string]time.Time{},
 		restored: members.State().GetLost() != nil, firstCall: sync.OnceValue(time.Now),
 	}
 }
 
 // admit judges a call to the leader. For a server's it returns a writer that adds the leader's mark to the answer.
 func (g *historyGuard) admit(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, error) {
+	if err := g.replaced(); err != nil {
+		return w, err
+	}
 	seen, small := api.HistoryOf(r.Header), g.log.Small()
 	if seen == nil && !small {
 		return w, nil

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
@@ -48,7 +49,7 @@ func TestASoleLeaderServesOnlyThoseWhoseHistoryItHas(t *testing.T) {
 			log := replicatest.Start(t, map[byte]replica.Machine{})
 			past := registry.Mark(log)
 			call := c.call(past, &api.Mark{Group: past.Group, Term: past.Term + 1, Index: past.Index + 1}, &api.Mark{Group: past.Group + 2, Term: 9, Index: 9})
-			guard := &historyGuard{node: grid.Matchmaker, log: log, invited: call.own, confirmed: func() *api.Mark { return past }}
+			guard := &historyGuard{replaced: new(logtail.Service).Replaced, node: grid.Matchmaker, log: log, invited: call.own, confirmed: func() *api.Mark { return past }}
 			r, answer := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 			auth.SetBearer(r, grid.Keyring().Sign(auth.Control, &api.Claims{Role: c.role, Name: "only", Id: "id", IssuedAt: call.issued}))
 			if call.seen != nil {
@@ -72,7 +73,7 @@ func TestALargerGroupStopsOnlyWhenMostServersObject(t *testing.T) {
 		grid.Join(&api.Node{Role: api.Role_ROLE_STORE, Name: name}, "")
 	}
 	grid.Settle()
-	guard := newHistoryGuard(grid.Matchmaker, replicatest.Start(t, map[byte]replica.Machine{}), registry.NewMachine(), nil)
+	guard := newHistoryGuard(grid.Matchmaker, replicatest.Start(t, map[byte]replica.Machine{}), registry.NewMachine(), new(logtail.Service))
 	for _, name := range []string{"a", "a", "stranger", "b", "c"} {
 		if most := guard.mostObject(name); most != (name == "c") {
 			t.Errorf("after %s, most object: %v", name, most)

@@ -92,7 +92,7 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 		MayEnrol: func() bool { return m.queue.Needed() >= queue.Ruled },
 	})
 	defer tail.Close()
-	forward := newForwarder(n, log, newHistoryGuard(n, log, m.registry, tail.Mark))
+	forward := newForwarder(n, log, newHistoryGuard(n, log, m.registry, tail))
 	defer forward.transport.CloseIdleConnections()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
 		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(onceKept(tail, h), auth.Control, roles...)))

@@ -65,16 +65,21 @@ func onceKept(tail keeper, h http.Handler) http.Handler {
 		}
 		var begun bool
 		var refusal error
+		check := func() error { return tail.Await(r.Context()) }
 		switch tellingOf(r.URL.Path) {
 		case goesOut:
 			h.ServeHTTP(w, r)
+			return
 		case waitsIfAny:
-			h.ServeHTTP(checkedWriter{w, sync.OnceValue(func() error {
-				if err := tail.Await(r.Context()); err != nil && !errors.Is(err, logtail.ErrNoStores) && !changesNothingOfNote(r.URL.Path) {
+			check = sync.OnceValue(func() error {
+				err := tail.Await(r.Context())
+				if errors.Is(err, logtail.ErrReplaced) {
+					return err
+				} else if err != nil && !errors.Is(err, logtail.ErrNoStores) && !changesNothingOfNote(r.URL.Path) {
 					w.Header().Set(api.UnkeptHeader, "true")
 				}
 				return nil
-			})}, r)
+			})
 		case waits, looksBack:
 			if err := tail.Stalled(); err != nil { // so that what is refused for long has no effect
 				if told := toldFor(tail, r); told != nil {
@@ -87,17 +92,17 @@ func onceKept(tail keeper, h http.Handler) http.Handler {
 				refuse(err)
 				return
 			}
-			answer := checkedWriter{w, func() error {
-				if refusal == nil {
-					refusal = tail.Await(r.Context())
-				}
-				begun = begun || refusal == nil
-				return refusal
-			}}
-			h.ServeHTTP(answer, r)
-			if !begun { // saying nothing is an answer too
-				_ = answer.check()
+		}
+		answer := checkedWriter{w, func() error {
+			if refusal == nil {
+				refusal = check()
 			}
+			begun = begun || refusal == nil
+			return refusal
+		}}
+		h.ServeHTTP(answer, r)
+		if !begun { // saying nothing is an answer too
+			_ = answer.check()
 		}
 		if refusal != nil && begun {
 			panic(http.ErrAbortHandler)

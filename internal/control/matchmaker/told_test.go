@@ -3,6 +3,7 @@ package matchmaker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/replica"
 )
 
@@ -73,4 +75,22 @@ func TestAnAnswerThatHasBegunIsBrokenOff(t *testing.T) {
 		tail.kept = false
 		_, _ = io.WriteString(w, "second")
 	})).ServeHTTP(w, httptest.NewRequest(http.MethodPost, api.TasksJobsProcedure, nil))
+}
+
+// A failingTail fails every wait so.
+type failingTail struct {
+	fakeTail
+	err error
+}
+
+func (f *failingTail) Await(context.Context) error { return f.err }
+
+func TestAnAdminsEmptyAnswerWaitsForTheStoresToo(t *testing.T) {
+	for err, want := range map[error]string{nil: "200 ", errNotKept: "200 true", logtail.ErrReplaced: "503 "} {
+		w := httptest.NewRecorder()
+		onceKept(&failingTail{err: err}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(w, httptest.NewRequest(http.MethodPost, api.AdminRevokeProcedure, nil))
+		if got := fmt.Sprint(w.Code, " ", w.Header().Get(api.UnkeptHeader)); got != want {
+			t.Errorf("after %v, the status and the warning are %q", err, got)
+		}
+	}
 }

@@ -28,6 +28,8 @@ const unreadableMark = "UNREADABLE"
 // asideMark follows the folder's name in that of a damaged one.
 const asideMark = ".damaged-"
 
+const stampLayout = "20060102-150405.000"
+
 const sparePath = Path + "v1/spare"
 
 var (
@@ -73,7 +75,7 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup, "+
 			"or what `tess admin backup FILE --dir` can save of this folder: %s", cfg.Dir, damage.Error())
 	}
-	aside := cfg.Dir + asideMark + time.Now().UTC().Format("20060102-150405.000")
+	aside := cfg.Dir + asideMark + time.Now().UTC().Format(stampLayout)
 	if err := fs.Rename(cfg.Dir, aside); err != nil {
 		return nil, fmt.Errorf("set the damaged %s aside: %w", cfg.Dir, err)
 	}

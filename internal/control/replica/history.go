@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"example.org/tess/internal/control/replica/core"
 )
@@ -64,6 +66,19 @@ func (r *Replica) AlwaysSmall() bool {
 // Outdate stops the member, for a sign that its history is not the grid's. From
 // then on its disk takes no part, until it has been replaced with the others' state.
 func (r *Replica) Outdate(sign string) { r.do(func() { r.core.Outdate(sign) }) }
+
+// yieldedMark follows the folder's name in that of one whose history has been given up.
+const yieldedMark = ".yielded-"
+
+// keepYielded copies the database to a folder that is laid out as a member's, so that Salvage can read it.
+func (r *Replica) keepYielded() error {
+	kept := r.cfg.Dir + yieldedMark + time.Now().UTC().Format(stampLayout)
+	if err := r.disk.CopyTo(r.fs.PathJoin(kept, r.fs.PathBase(r.cfg.Dir))); err != nil {
+		return errors.Join(fmt.Errorf("keep the history that it gives up: %w", err), r.fs.RemoveAll(kept))
+	}
+	r.cfg.Logger.Warn("this matchmaker keeps the history that it gives up. `tess admin backup FILE --dir` can read it; delete it if nothing is missed", "old", kept)
+	return nil
+}
 
 // end stops the member for the core's reason. The caller holds mu.
 func (r *Replica) end(reason error) {

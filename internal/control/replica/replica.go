@@ -207,6 +207,11 @@ func (r *Replica) setLeader(address string, term uint64) {
 }
 
 func (r *Replica) write(w *core.Write) error {
+	if w.Yields {
+		if err := r.keepYielded(); err != nil {
+			return err
+		}
+	}
 	err := r.disk.Write(w)
 	if err == nil {
 		r.do(func() {

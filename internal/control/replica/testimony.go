@@ -10,6 +10,13 @@ import (
 // A Testimony is the stores' word on how far the log is committed.
 type Testimony = core.Testimony
 
+// Applied returns an entry that the machines reflect, or nil if they are empty.
+func (r *Replica) Applied() *core.Position {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.AppliedAt()
+}
+
 // Consult calls ask whenever a majority needs the stores' word to elect a leader without the silent members, until ctx ends.
 func (r *Replica) Consult(ctx context.Context, ask func(context.Context) (*Testimony, error)) {
 	for warned := false; ; {

@@ -25,6 +25,17 @@ type Chain struct {
 	base              *api.TailPoint
 	terms             []term // from the base on
 	last, certain     uint64
+
+	// These are on no disk, since a disk that has been put back would bring them back too.
+	life    uint64
+	vouched *api.TailPoint // the last leader that has vouched for this life
+}
+
+// Revive returns the chain as a new process would read it. life must not be 0, nor have been used before.
+func (c *Chain) Revive(life uint64) *Chain {
+	revived := c.Clone()
+	revived.life, revived.vouched = life, nil
+	return revived
 }
 
 // A term is a run of entries, which ends where the next begins.
@@ -39,7 +50,8 @@ func (c *Chain) Clone() *Chain {
 
 // Standing describes the chain.
 func (c *Chain) Standing() *api.TailStanding {
-	s := &api.TailStanding{Leader: c.leader, Committed: c.committed, Base: c.base}
+	s := &api.TailStanding{Leader: c.leader, Committed: c.committed, Base: c.base, Life: c.life}
+	s.Current = c.vouched != nil && c.vouched.CompareGroup(c.committed) == 0
 	if c.base != nil {
 		s.Last, s.Certain = c.base.At(c.termAt(c.last), c.last), c.base.At(c.termAt(c.certain), c.certain)
 	}
@@ -65,8 +77,14 @@ func (c *Chain) Append(m *api.TailAppend) (changed bool, err error) {
 	if !proto.Equal(m.Leader, c.leader) && (m.Leader.Compare(c.leader) <= 0 || !c.standsAs(m.Claim)) {
 		return false, errFenced
 	}
+	if life := m.Claim.GetLife(); life != 0 && life != c.life { // what it said then may have been followed by an entry that it has now forgotten
+		return false, errFenced
+	}
 	if m.After != nil && !c.Holds(m.After) {
 		return false, errGap
+	}
+	if m.Vouches != 0 && m.Vouches == c.life && m.Committed != nil {
+		c.vouched = m.Leader
 	}
 	return c.take(m), nil
 }
@@ -119,7 +137,7 @@ func (c *Chain) Rebase(head *api.TailStanding) {
 	c.take(&api.TailAppend{Leader: head.Leader, Committed: head.Committed})
 	base := head.Base
 	first := []term{{base.Term, base.Index}}
-	if c.Holds(base) {
+	if c.Holds(base) && base.Index >= c.base.Index { // an earlier index in a later term is of a history that has gone on without these
 		c.terms = append(first, slices.DeleteFunc(c.terms, func(t term) bool { return t.first <= base.Index })...)
 		c.certain = max(c.certain, base.Index)
 	} else {

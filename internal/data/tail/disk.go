@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,7 +53,7 @@ func (s *segment) note(m *api.TailAppend) {
 
 // Open reads a folder, which need not exist. What is damaged counts as never written, as on an old disk, and Standing says so.
 func Open(files vfs.FS, dir string) (*Disk, error) {
-	d := &Disk{fs: files, dir: dir, chain: new(Chain)}
+	d := &Disk{fs: files, dir: dir, chain: new(Chain).Revive(rand.Uint64() | 1)}
 	if err := errors.Join(files.MkdirAll(dir, 0o700), d.sync(files.PathDir(dir)), d.sync(dir)); err != nil {
 		return nil, err
 	}
@@ -283,7 +284,7 @@ func (d *Disk) Rebase(head *api.TailStanding) error {
 func (d *Disk) Drop(base *api.TailPoint) {
 	if base.Compare(d.chain.base) == 0 {
 		d.Close() // nothing that follows damage in a segment can be read
-		d.chain = &Chain{leader: d.chain.leader, committed: d.chain.committed}
+		d.chain = &Chain{leader: d.chain.leader, committed: d.chain.committed, life: d.chain.life, vouched: d.chain.vouched}
 	}
 }
 

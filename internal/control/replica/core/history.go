@@ -89,9 +89,9 @@ func (c *Core) noteNewer() {
 	}
 }
 
-// discard forgets the state and the log, so that only a snapshot can follow.
+// discard forgets the state and the log, so that only a snapshot can follow. A copy stays, in case the others are wrong after all.
 func (c *Core) discard() {
-	c.applied, c.settled = nil, nil
+	c.applied, c.settled, c.work.yields = nil, nil, true
 	c.log.Reset(nil)
 	c.work.last, c.work.lastChange, c.work.compact = c.log.last(), 0, nil
 }

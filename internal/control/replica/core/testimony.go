@@ -80,7 +80,10 @@ func (c *Core) Question() (lives []uint64) {
 	return slices.Sorted(maps.Keys(c.hearing.asked))
 }
 
-// Testify takes the word of so many stores that the rest could not have confirmed an entry.
+// AppliedAt returns the last entry that has been applied.
+func (c *Core) AppliedAt() *Position { return c.applied.GetPosition() }
+
+// Testify takes the word of stores that must know of every confirmed entry (see package logtail).
 func (c *Core) Testify(lives []uint64, t *Testimony) {
 	c.hearing.answered, c.hearing.testimony = lives, t
 	c.takeTestimony(c.testimonyFor(c.incarnation))

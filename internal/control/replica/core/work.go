@@ -19,6 +19,9 @@ type Output struct {
 
 // A Write changes the log, and must be synced.
 type Write struct {
+	// Yields says that the member has given its history up. The driver first keeps a copy of the disk as it is.
+	Yields bool
+
 	// Install, if set, describes the staged snapshot. It replaces the machines'
 	// state and empties the log first. No Apply is outstanding meanwhile.
 	Install *Applied
@@ -56,6 +59,7 @@ type work struct {
 	slow, slowAt uint64 // the longest recent write, in ticks, and when that was last revised
 	reading      uint64 // ticks for which the oldest read of the disk has been under way
 	ballotDirty  bool
+	yields       bool // for the next Write
 	compact      *Position
 	snapshot     *Applied // accepted and not yet installed
 
@@ -203,6 +207,7 @@ func (c *Core) startWrite() bool {
 		c.finishWrite()
 		return true
 	}
+	next.Yields, w.yields = w.yields, false
 	w.ballotDirty, w.compact = false, nil
 	c.out.Write = next
 	return false

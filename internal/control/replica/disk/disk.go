@@ -216,6 +216,9 @@ func (d *Disk) Write(w *core.Write) error {
 	return err
 }
 
+// CopyTo makes a new folder with all that has been written. It shares the tables' files where it can.
+func (d *Disk) CopyTo(dir string) error { return d.db.Checkpoint(dir, pebble.WithFlushedWAL()) }
+
 // compact deletes the entries below end, and makes the log continue after base.
 func compact(b *pebble.Batch, base *core.Position, end uint64) error {
 	return errors.Join(b.DeleteRange(logKey(0), logKey(end), nil), put(b, []byte(baseKey), base))

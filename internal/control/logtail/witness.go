@@ -1,0 +1,68 @@
+package logtail
+
+import (
+	"fmt"
+	"hash/fnv"
+
+	"example.org/tess/api"
+)
+
+// Matchmakers whose disks may be old ask the stores whether anything has been confirmed that they lack. One zone's stores may have
+// old disks too, since a machine goes back to its snapshot whole, and nothing on a disk shows that. What a store can say is whether
+// a leader in office has told it how far the log is committed since its process began. Only then has it surely forgotten nothing.
+//
+// An entry is hidden if neither of the two stores that confirmed it speaks of it. So while every store answers, one zone's old disks
+// hide nothing. While one zone is silent, all the others must be current. If they have all restarted, the matchmakers wait for
+// the silent ones or for an operator: their disks are then just as they would be if the silent zone had confirmed more with one that has gone back.
+
+// A word is what a store's answer is worth.
+type word int
+
+const (
+	silent    word = iota // it has not answered, or has spoken against the asker
+	forgetful             // it has lost its copy
+	restarted             // its disk may be an old one
+	current               // it knows of every entry that it has helped to confirm
+)
+
+// worth weighs a store's answer to a member of this office's group.
+func (o *office) worth(name string, s *api.TailStanding) word {
+	switch asked := o.store(name); {
+	case s.Current && s.Committed.CompareGroup(o.self) == 0:
+		return current
+	case forgot(s) && asked.node != nil && o.seated(asked):
+		return forgetful
+	}
+	return restarted
+}
+
+// couldHide reports whether two stores could have confirmed an entry of which none has spoken. Those that are not on this roster may be on a later one.
+func (o *office) couldHide(said func(*store) word) bool {
+	return len(o.hiders(said)) > 0
+}
+
+// hiders returns the stores that are silent or have lost their copy, and that could hide an entry with some other.
+func (o *office) hiders(said func(*store) word) map[*store]bool {
+	found := map[*store]bool{}
+	nobodyAnswers := o.count(func(s *store) bool { return said(s) > silent }) == 0
+	for _, s := range o.stores {
+		accomplice := func(other *store) bool {
+			bothHarmed := max(said(s), said(other)) <= forgetful
+			return other.zone != s.zone && (bothHarmed || said(s) == silent && said(other) < current)
+		}
+		if !s.excused && said(s) <= forgetful && (nobodyAnswers || o.count(func(other *store) bool { return !other.excused && accomplice(other) }) > 0) {
+			found[s] = true
+		}
+	}
+	return found
+}
+
+// listing identifies the stores of a directory and the roster. A committed point carries it, so that
+// a member which has not applied that point can tell whether it knows whom to ask.
+func listing(stores []*api.Node, roster *Roster) uint64 {
+	h := fnv.New64a()
+	for _, n := range stores {
+		fmt.Fprintf(h, "%q %q %q %q %q\n", n.Name, n.Address, n.Site, n.Region, roster.seat(n.Name).GetAddress())
+	}
+	return h.Sum64()
+}

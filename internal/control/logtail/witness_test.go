@@ -1,0 +1,144 @@
+package logtail
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica/core"
+)
+
+// spell makes the answers of stores 0, 1 and so on: c is current, r has restarted, e is empty, and - is silent.
+func (o *office) spell(answers string) map[string]*api.TailStanding {
+	heard := map[string]*api.TailStanding{}
+	for i, answer := range answers {
+		name := fmt.Sprint(i)
+		switch o.lost(name, errBroken); answer {
+		case 'e':
+			heard[name] = new(api.TailStanding)
+		case 'c', 'r':
+			heard[name] = &api.TailStanding{Leader: o.self.At(1, 0), Committed: o.self.At(1, uint64(i)), Current: answer == 'c'}
+		}
+	}
+	return heard
+}
+
+func fourStoresAtThreeSites() []*api.Node {
+	return []*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "a"}, {Name: "2", Site: "b"}, {Name: "3", Site: "c"}}
+}
+
+func proofs() map[string]bool {
+	return map[string]bool{
+		"cccc": true, "rrrr": true, "rrre": true, "eerr": true, "--cc": true, "ccc-": true, "-rcc": true,
+		"--cr": false, "rcc-": false, "--ce": false, "cc--": false, "-cc-": false, "rree": false, "----": false,
+	}
+}
+
+func TestTheStoresTestifyUnlessASilentOneAndAnOldOneCouldHideAnEntry(t *testing.T) {
+	for answers, want := range proofs() {
+		o := newOffice(&api.TailPoint{Group: 1}, &Ledger{Roster: rosterOf(fourStoresAtThreeSites()...)}, false)
+		o.list(fourStoresAtThreeSites(), 0)
+		got, err := o.testimony(o.spell(answers), o.self.At(1, 9), 0)
+		if (err == nil) != want || want && (got.Term != 1 || got.Committed.Index != uint64(strings.LastIndexAny(answers, "cr"))) {
+			t.Errorf("the answers %s give %v, %v", answers, got, err)
+		}
+	}
+}
+
+// inNewEra returns the office of a leader that was elected on the stores' word, and has entries of term 1 up to index 4.
+func inNewEra(t *testing.T) *office {
+	const term = 1 << 40
+	if core.Era(term) == 0 {
+		t.Fatal("that is no new era")
+	}
+	nodes := fourStoresAtThreeSites()
+	o := newOffice(&api.TailPoint{Group: 1, Term: term}, &Ledger{Roster: rosterOf(nodes...), Reigns: []*Reign{{Term: 1, Index: 1}, {Term: term, Index: 5}}}, false)
+	o.list(nodes, 6)
+	return o
+}
+
+// claimAll judges the stores, and claims them if the office allows that.
+func (o *office) claimAll(heard map[string]*api.TailStanding) {
+	for name, standing := range heard {
+		check(o.judge(name, standing, 6, 0))
+	}
+	for name := range heard {
+		if o.mayClaim() {
+			o.claimed(name, false)
+		}
+	}
+}
+
+func TestALeaderInDoubtNeedsTheSameProofOrAnOperatorsWord(t *testing.T) {
+	for answers, want := range proofs() {
+		o := inNewEra(t)
+		heard := o.spell(answers)
+		if o.claimAll(heard); o.inOffice() != want {
+			t.Errorf("after the answers %s, it is in office: %t", answers, !want)
+		}
+		if want || len(heard) < 2 {
+			continue
+		}
+		for i, answer := range answers {
+			if name := fmt.Sprint(i); answer == 'r' && o.declareLost(name) == nil {
+				t.Errorf("of the answers %s, store %s may be declared lost", answers, name)
+			} else if err := o.awaitsProof(); err != nil && strings.Contains(err.Error(), name+": ") {
+				check(o.declareLost(name))
+			}
+		}
+		if o.claimAll(heard); !o.inOffice() {
+			t.Errorf("after the answers %s and the declarations that it asked for: %v", answers, o.stalled())
+		}
+	}
+}
+
+func TestAStoreThatJoinsLaterRaisesNoDoubt(t *testing.T) {
+	o := inNewEra(t)
+	o.claimAll(o.spell("rrrr"))
+	if o.list(append(fourStoresAtThreeSites(), &api.Node{Name: "silent"}), 7); !o.inOffice() {
+		t.Error("the leader waits for it")
+	}
+}
+
+func TestAMemberThatKnowsOtherStoresThanTheLogDoesNotTestify(t *testing.T) {
+	nodes := fourStoresAtThreeSites()
+	o := enrolled(false, nodes[:3]...)
+	before, after := listing(nodes[:3], rosterOf(nodes[:3]...)), listing(nodes, rosterOf(nodes[:3]...))
+	for _, c := range []struct {
+		applied, listing uint64
+		want             error
+	}{{1, after, errOtherStores}, {1, before, nil}, {2, after, nil}} {
+		heard := o.spell("ccc")
+		heard["2"].Committed.Listing = c.listing
+		if _, err := o.testimony(heard, o.self.At(1, c.applied), before); !errors.Is(err, c.want) {
+			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}
+
+func TestAStoreYieldsWhatAnEraBeganWithoutOnlyOnProof(t *testing.T) {
+	for others, want := range map[string]error{"ccc-": nil, "ccr-": errOtherHistory} {
+		o := inNewEra(t)
+		o.claimAll(o.spell(others))
+		if err := o.judge("3", &api.TailStanding{Leader: o.self.At(1, 0), Committed: o.self.At(1, 8)}, 6, 0); !errors.Is(err, want) {
+			t.Errorf("beside the answers %s, it is judged so: %v", others, err)
+		}
+	}
+	o := following("a", "b", "c")
+	if err := o.judge("2", &api.TailStanding{Committed: o.self.At(1, 8)}, 9, 0); !errors.Is(err, errOtherHistory) {
+		t.Errorf("with no new era, it is judged so: %v", err)
+	}
+}
+
+func TestALeaderStaysReplacedWhileTheStoreThatSaidSoIsSilent(t *testing.T) {
+	s := &Service{office: following("a", "b", "c")}
+	s.office.lost("0", s.office.judge("0", &api.TailStanding{Committed: &api.TailPoint{Epoch: 1}}, 9, 0))
+	if s.office.lost("0", errBroken); !errors.Is(s.Replaced(), ErrReplaced) {
+		t.Errorf("it says %v", s.Replaced())
+	}
+	if check(s.office.judge("0", new(api.TailStanding), 9, 0)); s.Replaced() != nil {
+		t.Errorf("once that store's log is deleted, it says %v", s.Replaced())
+	}
+}
