@@ -30,8 +30,7 @@ type TailPoint struct {
 	Group         uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`         // as in Mark; only of a leader, and of a point that one says is committed
-	Listing       uint64                 `protobuf:"fixed64,6,opt,name=listing,proto3" json:"listing,omitempty"` // only of a committed point: a hash of the grid's stores and their roster, as the leader then had them
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"` // as in Mark; only of a leader, and of a point that one says is committed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,13 +96,6 @@ func (x *TailPoint) GetIndex() uint64 {
 func (x *TailPoint) GetRun() uint64 {
 	if x != nil {
 		return x.Run
-	}
-	return 0
-}
-
-func (x *TailPoint) GetListing() uint64 {
-	if x != nil {
-		return x.Listing
 	}
 	return 0
 }
@@ -595,14 +587,13 @@ var File_api_tail_proto protoreflect.FileDescriptor
 
 const file_api_tail_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tail.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"\x8d\x01\n" +
+	"\x0eapi/tail.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"s\n" +
 	"\tTailPoint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x18\n" +
-	"\alisting\x18\x06 \x01(\x06R\alisting\"?\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"?\n" +
 	"\vTailRequest\x12\x16\n" +
 	"\x06settle\x18\x01 \x01(\bR\x06settle\x12\x18\n" +
 	"\adenials\x18\x02 \x01(\bR\adenials\"\xf2\x03\n" +

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -155,7 +156,7 @@ func newRestoreCommand() *cobra.Command {
 	f.StringVar(&name, "name", "matchmaker-0", "its name")
 	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`")
 	f.StringSliceVar(&from.Addresses, "store", nil, "the `HOST:PORT` of a store, if the backup knows none that runs")
-	f.StringSliceVar(&from.Without, "without", nil, "declare the store of this `NAME` lost, and do without its log")
+	f.StringSliceVar(&from.Without, "without", nil, "declare the store of this `NAME` lost, and do without its log, or without a server's word")
 	f.BoolVar(&from.BackupOnly, "backup-only", false, "forget all that came after the backup; the stores must still answer")
 	f.DurationVar(&from.Patience, "timeout", 15*time.Second, "how long to wait for a store")
 	f.StringVar(&from.Proxy, "proxy", "", "an HTTP proxy's `URL`, for reaching the stores (default: HTTPS_PROXY)")
@@ -169,16 +170,25 @@ func describeRestore(found *logtail.Recovered) string {
 	if found.From == "" {
 		restored = "Restored the backup, which is further on than the stores"
 	}
-	premise := ". Unless a store has gone back to an old folder, "
-	if last := found.Spent.LastMs; last > 0 { // which only the operator can hold against the grid's last work
-		premise = ", whose queue last changed at " + time.UnixMilli(last).Format(time.DateTime+" MST") + premise
+	if last := found.Spent.LastMs; last > 0 && found.Whole { // which only the operator can hold against the grid's last work
+		restored += ", whose queue last changed at " + time.UnixMilli(last).Format(time.DateTime+" MST")
+	}
+	claim := "nothing that anybody was told is lost."
+	if found.LacksChanges {
+		claim = "users have lost nothing, but the stores lack the last changes to the servers, keys or layout. " +
+			"Repeat any admin's command which said that a restore would forget it."
 	}
 	switch {
-	case found.Whole && found.LacksChanges:
-		return restored + premise + "users have lost nothing, but the stores lack the last changes to the servers, keys or layout. " +
-			"Repeat any admin's command which said that a restore would forget it."
+	case found.Exact:
+		return restored + ". The stores that have run since the last leader show that " + claim
+	case found.Proven:
+		return restored + ". The stores that have run since the last leader show that " + claim + " As one is lost, ids skip ahead all the same."
 	case found.Whole:
-		return restored + premise + "nothing that anybody was told is lost."
+		restored += ". Check that the grid's last work was then, since these stores are lost or have restarted, and may be on old folders: " + strings.Join(found.Unsure, ", ") + ". Ids skip ahead, so that none is given twice."
+		if found.LacksChanges {
+			restored += " The stores lack the last changes to the servers, keys or layout. Repeat any admin's command which said that a restore would forget it."
+		}
+		return restored
 	case found.From != "":
 		return restored + ". The grid may have gone further, " + skipped
 	}

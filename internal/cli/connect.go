@@ -45,7 +45,7 @@ func onGrid(cmd *cobra.Command, run func(c *client.Client, args []string) error)
 		defer c.Close()
 		defer func() {
 			if c.Unkept() {
-				note(cmd, "The stores do not have the matchmakers' latest changes, so a restore would forget them. Start the stores, or take a backup; `tess grid --check` says what is wrong.")
+				note(cmd, "The stores do not have the matchmakers' latest changes, so a restore would forget them, and the loss of a matchmaker's disk may too. Start the stores, or take a backup; `tess grid --check` says what is wrong.")
 			}
 		}()
 		// Some work, such as hashing a large file, does not watch the context; a second Ctrl-C ends it.

@@ -72,7 +72,7 @@ func TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans(t *testing
 	}
 }
 
-func TestABackupThatIsAheadOfTheStoresSkipsNothing(t *testing.T) {
+func TestABackupThatIsAheadOfTheStoresEndsNoJob(t *testing.T) {
 	t.Parallel()
 	g, gate := gated(t)
 	task := startWaiting(t, g, gate, "go")
@@ -86,7 +86,7 @@ func TestABackupThatIsAheadOfTheStoresSkipsNothing(t *testing.T) {
 	restoreFrom(t, g, "b")
 	g.Write(gate, "go", nil)
 	g.Run("wait", task)
-	if next := g.Run("submit", "--", "true"); next != strconv.Itoa(must(strconv.Atoi(task))+1) {
-		t.Errorf("task %s follows %s", next, task)
+	if got := g.Run("logs", "--stdout", task+".0"); got != "begun\n1" {
+		t.Errorf("the job that ran through the restore printed %q", got)
 	}
 }

@@ -1,14 +1,14 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/bugtest"
 )
 
-// Such a restore cannot tell that anything has happened since, while caches and pilots still have what was read.
+// Unless another server says so, such a restore cannot tell that anything has happened since, while caches and pilots still have what was read.
 func TestNoJobGetsForgottenBytesAfterARestoreThatHearsOnlyOldFolders(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
@@ -34,11 +34,17 @@ func TestNoJobGetsForgottenBytesAfterARestoreThatHearsOnlyOldFolders(t *testing.
 		back()
 	}
 	startNodes(t, g, stores...)
-	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "an old folder") {
+	refuses(t, g, "some store runs on an old folder", restoreInto(g, "b")...)
+	others := slices.Concat(named(g, "origin"), named(g, "cache"), named(g, "relay"))
+	for _, name := range others {
+		g.Kill(name)
+	}
+	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "old folders") || strings.Contains(said, nothingLost) {
 		t.Errorf("the restore exits %d, and does not say what it rests on: %s", code, said)
 	}
-	startNodes(t, g, members...)
+	startNodes(t, g, append(members, others...)...)
 	awaitHealthy(g)
-	version := addAndRead("new")
-	bugtest.Shows(t, version == forgotten, "5093: the forgotten version's number is given again", version)
+	if version := addAndRead("new"); version == forgotten {
+		t.Errorf("the forgotten version's number, %s, is given again", version)
+	}
 }

@@ -221,7 +221,7 @@ func TestARestoreBearsALinkThatStalls(t *testing.T) {
 	checkPrecious(t, g, task)
 }
 
-func TestARestoreVouchesAfterAFullStopWithOnlyTheStoresBack(t *testing.T) {
+func TestARestoreAfterAFullStopNeedsOnlyTheStoresAndClaimsNoMoreThanTheyShow(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	awaitHealthy(g)
@@ -231,7 +231,66 @@ func TestARestoreVouchesAfterAFullStopWithOnlyTheStoresBack(t *testing.T) {
 	}
 	wipe(t, g, named(g, "matchmaker")...)
 	startNodes(t, g, named(g, "store")...)
-	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, nothingLost) {
+	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || strings.Contains(said, nothingLost) || !strings.Contains(said, "Ids skip ahead") {
 		t.Errorf("it exits %d: %s", code, said)
+	}
+}
+
+func TestRunningJobsGoOnThroughARestoreThatSkipsNumbers(t *testing.T) {
+	t.Parallel()
+	g, gate := gated(t)
+	g.Run("admin", "backup", "b")
+	running := startWaiting(t, g, gate, "open")
+	wipe(t, g, named(g, "matchmaker")...)
+	for _, name := range named(g, "store") {
+		g.Kill(name)
+	}
+	startNodes(t, g, named(g, "store")...)
+	restoreFrom(t, g, "b")
+	g.Write(gate, "open", nil)
+	g.Run("wait", running)
+	if got := g.Run("logs", "--stdout", running+".0"); got != "begun\n1" {
+		t.Errorf("the job printed %q", got)
+	}
+	if next := g.Run("submit", "--wait", "--", "true"); len(next) < 6 {
+		t.Errorf("task %s follows %s", next, running)
+	}
+}
+
+// Two stores are replaced while they are down, and start again when the matchmakers and the third are lost. No other server is there to name the new one.
+func TestAStoreThatARestoreDidNotKnowKeepsItsLog(t *testing.T) {
+	t.Parallel()
+	g := gridtest.PrepareCentre(t, 3, 4)
+	members, stores := named(g, "matchmaker"), named(g, "store")
+	startNodes(t, g, slices.Concat(members, stores[:3])...)
+	awaitHealthy(g)
+	g.Run("admin", "backup", "b")
+	g.Kill(stores[1])
+	g.Kill(stores[2])
+	startNodes(t, g, stores[3])
+	for _, name := range stores[1:3] {
+		awaitRefusal(t, g, name)
+		g.Run("admin", "quorum", "lost", name)
+	}
+	task := g.Run("submit", "--name", "precious", "--", "true")
+	g.Kill(stores[3])
+	wipe(t, g, append(members, stores[0])...)
+	startNodes(t, g, stores[1:3]...)
+	if _, said, code := g.Try(restoreInto(g, "b", "--without", stores[0])...); code != 0 || strings.Contains(said, nothingLost) {
+		t.Errorf("it exits %d: %s", code, said)
+	}
+	startNodes(t, g, append(members, stores[3])...)
+	if next := g.Run("submit", "--", "true"); next == task {
+		t.Errorf("the number %s is given again", task)
+	}
+	g.Eventually("the check names that store", func() bool {
+		said, _, _ := g.Try("grid", "--check")
+		return strings.Contains(said, stores[3]+": it has more of the log than the last restore found")
+	})
+	wipe(t, g, members...)
+	g.Run(restoreInto(g, "b", "--store", g.Process(stores[3]).Address, "--without", strings.Join(stores[:3], ","))...)
+	g.Run("admin", "backup", "found", "--dir", g.Process(members[0]).Dir)
+	if !strings.Contains(string(must(os.ReadFile(filepath.Join(g.Work, "found")))), "precious") {
+		t.Error("the second restore lacks the task")
 	}
 }

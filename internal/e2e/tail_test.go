@@ -195,8 +195,8 @@ func TestARestoreUnderLoadDoesWithoutAStoreThatIsLostToo(t *testing.T) {
 	}
 	stop()
 	l.audit(l.tasks...)
-	if last := slices.Max(l.tasks); last != uint64(len(l.tasks)) {
-		t.Errorf("the ids of %d tasks go up to %d", len(l.tasks), last)
+	if ids := slices.Compact(slices.Sorted(slices.Values(l.tasks))); len(ids) != len(l.tasks) {
+		t.Errorf("%d tasks have the ids %v", len(l.tasks), ids)
 	}
 	for task, jobs := range committed {
 		for i, job := range must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: task})).GetJobs() {

@@ -111,7 +111,7 @@ func TestGoingBackToABackupDeletesNothingThatWasKeptAndSharesNothingAgain(t *tes
 		}
 	}
 	goBackTo(t, g, "b")
-	expect(0, 2, 1)
+	expect(0, 0, 0)
 	if shown, _, code := bob.Try("dataset", "show", "u"); code == 0 {
 		t.Errorf("the group is let in again: %s", shown)
 	}

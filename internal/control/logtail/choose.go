@@ -40,6 +40,19 @@ func (backup source) outruns(heard map[string]*api.TailStanding) bool {
 	return backup.ledger.GetSuccession() == nil
 }
 
+// forkedFrom names the stores that have been told of a committed entry which cannot be in one history with a state.
+func (s source) forkedFrom(heard map[string]*api.TailStanding) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(heard)), func(name string) bool {
+		committed := heard[name].Committed
+		return committed == nil || committed.CompareGroup(s.at) != 0 || !s.ledger.contradicts(committed, s.at)
+	})
+}
+
+// outranBy reports whether a store that the restore did not know has more of the old group's log than it found.
+func (f *Forebear) outranBy(name string, store *api.TailStanding) bool {
+	return f != nil && store.Last.CompareGroup(f.End) == 0 && store.Last.Compare(f.End) > 0 && !slices.Contains(f.Without, name)
+}
+
 // successor returns the ledger of the group that goes on from a state. floor is an epoch above those that only unheard stores know.
 func (s source) successor(heard map[string]*api.TailStanding, floor uint64) *Ledger {
 	l := &Ledger{Epoch: max(s.at.Epoch+1, floor), Required: true, Roster: s.ledger.GetRoster(), Succession: new(Succession)}

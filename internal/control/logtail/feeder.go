@@ -127,20 +127,19 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 	defer stream.CloseResponse()                                             //nolint:errcheck // Receive has said why it ended
 	defer context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })()     // or a Receive outlasts ctx
 	_ = stream.Send(&api.TailAppend{Leader: f.office.self, Claim: standing}) // Receive says why it failed
+	// A store on an old disk has forgotten any later leader's claim. So this one counts on it, and vouches for it, only once it knows that there is none.
+	if err := f.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	if _, err := f.Log.Committed(f.office.self.Term); err != nil {
+		return err
+	}
 	if _, err := stream.Receive(); err != nil {
 		return err
 	}
 	after := f.office.resume(standing, f.Log.Holds)
 	f.update(f.office, func() { f.office.claimed(f.name, after != nil) })
 
-	// The store may have forgotten a later leader, so this one vouches for it only once it has made sure that there is none.
-	var vouches atomic.Uint64
-	calls.Go(func() error {
-		if f.Log.Barrier(ctx) == nil { // which fails only with the leadership
-			vouches.Store(standing.Life)
-		}
-		return nil
-	})
 	var wantsState atomic.Bool
 	pace := &lag{passed: 1} // the claim
 	calls.Go(func() error {
@@ -157,7 +156,7 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 			f.acked(f.office, f.name, ack)
 		}
 	})
-	calls.Go(func() error { return f.send(ctx, stream, after, &wantsState, &vouches, pace) })
+	calls.Go(func() error { return f.send(ctx, stream, after, standing.Life, &wantsState, pace) })
 	return calls.Wait()
 }
 
@@ -192,7 +191,7 @@ func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
 }
 
 // send passes on the log after an entry, or begins with the state if that is nil.
-func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, wantsState *atomic.Bool, vouches *atomic.Uint64, pace *lag) error {
+func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, life uint64, wantsState *atomic.Bool, pace *lag) error {
 	var told, vouched uint64
 	var sent, rebasedAt time.Time
 	ticker := time.NewTicker(review)
@@ -207,7 +206,6 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 			f.sending = true
 			f.wanted <- struct{}{}
 		}
-		life := vouches.Load() // before the committed index is read
 		m, err := f.next(keeps, after)
 		if errors.Is(err, replica.ErrCompacted) {
 			after = nil
@@ -265,7 +263,7 @@ func alreadyGrown() <-chan struct{} {
 func (f *feeder) next(keeps bool, after *api.TailPoint) (*api.TailAppend, error) {
 	self := f.office.self
 	committed, err := f.Log.Committed(self.Term)
-	m := &api.TailAppend{Leader: self, Committed: f.office.committed(committed, f.listing())}
+	m := &api.TailAppend{Leader: self, Committed: f.office.committed(committed)}
 	if err != nil || !keeps || after == nil {
 		return m, err
 	}

@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
 	"example.org/tess/internal/platform/waittest"
@@ -57,7 +56,7 @@ func TestAStatesTransferOutlivesTheCallThatBeganIt(t *testing.T) {
 	t.Cleanup(server.Close)
 	client, log, o := api.NewTailClient(server.Client(), server.URL), replicatest.Start(t, map[byte]replica.Machine{}), following("a")
 	o.self.Term = log.Mark().Term
-	f := newFeeder(&Service{Config: Config{Registry: registry.NewMachine(), Machine: new(Machine), Log: log}}, o, o.store("0").node, sealer("key"))
+	f := newFeeder(&Service{Config: Config{Log: log}}, o, o.store("0").node, sealer("key"))
 	f.rebases = client
 	var states sync.WaitGroup
 	t.Cleanup(states.Wait)
@@ -70,7 +69,7 @@ func TestAStatesTransferOutlivesTheCallThatBeganIt(t *testing.T) {
 		stream, err := client.Follow(ctx)
 		check(err)
 		sending.Go(func() {
-			_ = errors.Join(f.send(ctx, stream, nil, new(atomic.Bool), new(atomic.Uint64), new(lag)), stream.CloseRequest(), stream.CloseResponse())
+			_ = errors.Join(f.send(ctx, stream, nil, 0, new(atomic.Bool), new(lag)), stream.CloseRequest(), stream.CloseResponse())
 		})
 		waittest.Until(t, what, done)
 	}

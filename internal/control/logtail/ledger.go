@@ -53,7 +53,7 @@ func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
 }
 
 func (l *Ledger) after(c *Command) *Ledger {
-	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession(), Anywhere: l.GetAnywhere(), WaivedBy: l.GetWaivedBy(), Roster: l.GetRoster()}
+	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession(), Anywhere: l.GetAnywhere(), WaivedBy: l.GetWaivedBy(), Roster: l.GetRoster(), Forebear: l.GetForebear()}
 	switch kind := c.Kind.(type) {
 	case *Command_Begin:
 		next.Reigns = append(slices.Clone(next.Reigns[max(len(next.Reigns)+1-reignsKept, 0):]), kind.Begin)
@@ -101,6 +101,17 @@ func (l *Ledger) lastTerm() uint64 {
 func (l *Ledger) leftEra(p *api.TailPoint) bool {
 	i := slices.IndexFunc(l.GetReigns(), func(r *Reign) bool { return r.Term > p.GetTerm() })
 	return i >= 0 && core.Era(l.Reigns[i].Term) > core.Era(p.GetTerm())
+}
+
+// contradicts is lacks for a point that may also be later than own, and is then no contradiction.
+func (l *Ledger) contradicts(p, own *api.TailPoint) bool {
+	switch {
+	case p.Term > l.lastTerm(): // own may end just before the entry of its reign
+		return p.Term < own.Term
+	case p.Term == own.Term:
+		return l.lacks(p, p)
+	}
+	return l.lacks(p, own.At(p.Term, own.Index))
 }
 
 // lacks reports whether a point that a leader of this group has called committed may not be in the past of this ledger, whose

@@ -32,7 +32,8 @@ type Ledger struct {
 	Succession    *Succession            `protobuf:"bytes,4,opt,name=succession,proto3" json:"succession,omitempty"` // from a restore until its stores have been claimed
 	Anywhere      bool                   `protobuf:"varint,5,opt,name=anywhere,proto3" json:"anywhere,omitempty"`    // only release 0.8 acts on this and on waived_by
 	WaivedBy      uint64                 `protobuf:"fixed64,6,opt,name=waived_by,json=waivedBy,proto3" json:"waived_by,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,7,opt,name=roster,proto3" json:"roster,omitempty"` // unset in an upgraded grid until every matchmaker knows of it, and then every store counts
+	Roster        *Roster                `protobuf:"bytes,7,opt,name=roster,proto3" json:"roster,omitempty"`     // unset in an upgraded grid until every matchmaker knows of it, and then every store counts
+	Forebear      *Forebear              `protobuf:"bytes,8,opt,name=forebear,proto3" json:"forebear,omitempty"` // release 0.9 would drop it, so it is set only in a grid that has no such matchmaker
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +117,66 @@ func (x *Ledger) GetRoster() *Roster {
 	return nil
 }
 
+func (x *Ledger) GetForebear() *Forebear {
+	if x != nil {
+		return x.Forebear
+	}
+	return nil
+}
+
+// A Forebear is the group that this one was restored from, if the restore took itself to have all of that one's history.
+type Forebear struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           *api.TailPoint         `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	Without       []string               `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"` // the stores that the operator did without, whatever they have
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forebear) Reset() {
+	*x = Forebear{}
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forebear) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forebear) ProtoMessage() {}
+
+func (x *Forebear) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forebear.ProtoReflect.Descriptor instead.
+func (*Forebear) Descriptor() ([]byte, []int) {
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Forebear) GetEnd() *api.TailPoint {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Forebear) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
 // The Roster lists the stores whose copies can confirm an entry.
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -126,7 +187,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +199,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[1]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +212,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Roster) GetSeats() []*Seat {
@@ -171,7 +232,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +244,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[2]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +257,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Seat) GetName() string {
@@ -227,7 +288,7 @@ type Reign struct {
 
 func (x *Reign) Reset() {
 	*x = Reign{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +300,7 @@ func (x *Reign) String() string {
 func (*Reign) ProtoMessage() {}
 
 func (x *Reign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[3]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +313,7 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reign.ProtoReflect.Descriptor instead.
 func (*Reign) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reign) GetTerm() uint64 {
@@ -306,7 +367,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[4]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +379,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[4]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +392,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Succession) GetOf() *api.TailPoint {
@@ -395,7 +456,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[5]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +468,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_logtail_ledger_proto_msgTypes[5]
+	mi := &file_internal_control_logtail_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +481,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_logtail_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -559,7 +620,7 @@ var File_internal_control_logtail_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/control/logtail/ledger.proto\x12\x0ftess.logtail.v1\x1a\x0eapi/tail.proto\"\x91\x02\n" +
+	"%internal/control/logtail/ledger.proto\x12\x0ftess.logtail.v1\x1a\x0eapi/tail.proto\"\xc8\x02\n" +
 	"\x06Ledger\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brequired\x18\x02 \x01(\bR\brequired\x12.\n" +
@@ -569,7 +630,11 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"succession\x12\x1a\n" +
 	"\banywhere\x18\x05 \x01(\bR\banywhere\x12\x1b\n" +
 	"\twaived_by\x18\x06 \x01(\x06R\bwaivedBy\x12/\n" +
-	"\x06roster\x18\a \x01(\v2\x17.tess.logtail.v1.RosterR\x06roster\"5\n" +
+	"\x06roster\x18\a \x01(\v2\x17.tess.logtail.v1.RosterR\x06roster\x125\n" +
+	"\bforebear\x18\b \x01(\v2\x19.tess.logtail.v1.ForebearR\bforebear\"J\n" +
+	"\bForebear\x12$\n" +
+	"\x03end\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x03end\x12\x18\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"5\n" +
 	"\x06Roster\x12+\n" +
 	"\x05seats\x18\x01 \x03(\v2\x15.tess.logtail.v1.SeatR\x05seats\"4\n" +
 	"\x04Seat\x12\x12\n" +
@@ -613,31 +678,34 @@ func file_internal_control_logtail_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_control_logtail_ledger_proto_rawDescData
 }
 
-var file_internal_control_logtail_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_control_logtail_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_control_logtail_ledger_proto_goTypes = []any{
 	(*Ledger)(nil),        // 0: tess.logtail.v1.Ledger
-	(*Roster)(nil),        // 1: tess.logtail.v1.Roster
-	(*Seat)(nil),          // 2: tess.logtail.v1.Seat
-	(*Reign)(nil),         // 3: tess.logtail.v1.Reign
-	(*Succession)(nil),    // 4: tess.logtail.v1.Succession
-	(*Command)(nil),       // 5: tess.logtail.v1.Command
-	(*api.TailPoint)(nil), // 6: tess.v1.TailPoint
+	(*Forebear)(nil),      // 1: tess.logtail.v1.Forebear
+	(*Roster)(nil),        // 2: tess.logtail.v1.Roster
+	(*Seat)(nil),          // 3: tess.logtail.v1.Seat
+	(*Reign)(nil),         // 4: tess.logtail.v1.Reign
+	(*Succession)(nil),    // 5: tess.logtail.v1.Succession
+	(*Command)(nil),       // 6: tess.logtail.v1.Command
+	(*api.TailPoint)(nil), // 7: tess.v1.TailPoint
 }
 var file_internal_control_logtail_ledger_proto_depIdxs = []int32{
-	3, // 0: tess.logtail.v1.Ledger.reigns:type_name -> tess.logtail.v1.Reign
-	4, // 1: tess.logtail.v1.Ledger.succession:type_name -> tess.logtail.v1.Succession
-	1, // 2: tess.logtail.v1.Ledger.roster:type_name -> tess.logtail.v1.Roster
-	2, // 3: tess.logtail.v1.Roster.seats:type_name -> tess.logtail.v1.Seat
-	6, // 4: tess.logtail.v1.Succession.of:type_name -> tess.v1.TailPoint
-	3, // 5: tess.logtail.v1.Command.begin:type_name -> tess.logtail.v1.Reign
-	0, // 6: tess.logtail.v1.Command.found:type_name -> tess.logtail.v1.Ledger
-	1, // 7: tess.logtail.v1.Command.roster:type_name -> tess.logtail.v1.Roster
-	3, // 8: tess.logtail.v1.Command.pause:type_name -> tess.logtail.v1.Reign
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: tess.logtail.v1.Ledger.reigns:type_name -> tess.logtail.v1.Reign
+	5,  // 1: tess.logtail.v1.Ledger.succession:type_name -> tess.logtail.v1.Succession
+	2,  // 2: tess.logtail.v1.Ledger.roster:type_name -> tess.logtail.v1.Roster
+	1,  // 3: tess.logtail.v1.Ledger.forebear:type_name -> tess.logtail.v1.Forebear
+	7,  // 4: tess.logtail.v1.Forebear.end:type_name -> tess.v1.TailPoint
+	3,  // 5: tess.logtail.v1.Roster.seats:type_name -> tess.logtail.v1.Seat
+	7,  // 6: tess.logtail.v1.Succession.of:type_name -> tess.v1.TailPoint
+	4,  // 7: tess.logtail.v1.Command.begin:type_name -> tess.logtail.v1.Reign
+	0,  // 8: tess.logtail.v1.Command.found:type_name -> tess.logtail.v1.Ledger
+	2,  // 9: tess.logtail.v1.Command.roster:type_name -> tess.logtail.v1.Roster
+	4,  // 10: tess.logtail.v1.Command.pause:type_name -> tess.logtail.v1.Reign
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_logtail_ledger_proto_init() }
@@ -645,7 +713,7 @@ func file_internal_control_logtail_ledger_proto_init() {
 	if File_internal_control_logtail_ledger_proto != nil {
 		return
 	}
-	file_internal_control_logtail_ledger_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_control_logtail_ledger_proto_msgTypes[6].OneofWrappers = []any{
 		(*Command_Begin)(nil),
 		(*Command_Succeeded)(nil),
 		(*Command_Found)(nil),
@@ -661,7 +729,7 @@ func file_internal_control_logtail_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_logtail_ledger_proto_rawDesc), len(file_internal_control_logtail_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

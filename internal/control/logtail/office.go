@@ -21,6 +21,7 @@ var (
 	errRestored     = errors.New("it follows matchmakers that were restored since. Stop these, and start them with empty folders")
 	errOtherLeader  = errors.New("other matchmakers have claimed it")
 	errOvertaken    = errors.New("the grid has gone on since this restore. Stop all matchmakers, and restore again")
+	errOutran       = errors.New("it has more of the log than the last restore found. To get that back, stop all matchmakers, and restore again with --store and its address, and --without the stores that follow these")
 	errForgot       = errors.New("it has lost its copy of the log")
 	errUntried      = errors.New("it has not answered yet")
 )
@@ -130,6 +131,8 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64, asked
 		return errRestored
 	case o.ledger.GetSuccession().overtaken(name, s, askedMs):
 		return errOvertaken
+	case o.ledger.GetForebear().outranBy(name, s):
+		return errOutran
 	case otherHistory && !yields:
 		return errOtherHistory
 	case s.Leader.Compare(o.self) > 0, s.Leader.Compare(o.self) == 0 && s.Leader.Run != o.self.Run:
@@ -197,6 +200,9 @@ func (o *office) inOffice() bool {
 	return o.ledger.GetSuccession() == nil && !o.inDoubt(whenClaimed)
 }
 
+// mayShrink reports whether a store may be removed. After a restore, the operator has said which are lost.
+func (o *office) mayShrink() bool { return o.ledger.GetSuccession() != nil || o.inOffice() }
+
 // noteProof keeps a store that joins later from raising the doubt anew.
 func (o *office) noteProof() { o.proved = o.stores != nil && o.inOffice() }
 
@@ -211,7 +217,7 @@ func (o *office) lost(name string, why error) {
 }
 
 func objects(why error) bool {
-	return slices.ContainsFunc([]error{errOtherHistory, errRestored, errOtherLeader, errOvertaken}, func(e error) bool { return errors.Is(why, e) })
+	return slices.ContainsFunc([]error{errOtherHistory, errRestored, errOtherLeader, errOvertaken, errOutran}, func(e error) bool { return errors.Is(why, e) })
 }
 
 // choose picks the keepers: with room, at different sites, central so that no answer waits for a region's link, and otherwise those that are prompt, and need no state to be sent.
@@ -258,9 +264,9 @@ func (o *office) resume(s *api.TailStanding, holds func(term, index uint64) bool
 }
 
 // committed returns the point at which this leader has committed an entry of its own term.
-func (o *office) committed(index, listing uint64) *api.TailPoint {
+func (o *office) committed(index uint64) *api.TailPoint {
 	p := o.self.At(o.self.Term, index)
-	p.Run, p.Listing = o.self.Run, listing
+	p.Run = o.self.Run
 	return p
 }
 

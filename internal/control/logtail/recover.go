@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,10 +25,13 @@ import (
 	"example.org/tess/internal/platform/dial"
 )
 
+// bystanderWait is how long a restore waits for the servers that it can do without.
+const bystanderWait = 3 * time.Second
+
 // Options say which stores a restore asks.
 type Options struct {
 	Addresses  []string      // of stores that the backup may not know; any one names the rest
-	Without    []string      // the names of stores that are declared lost, and so are not waited for, nor believed
+	Without    []string      // the names of servers that are declared lost, and so are not waited for, nor believed
 	BackupOnly bool          // go back to the backup, whatever the stores have
 	Patience   time.Duration // how long to wait for a store
 	Proxy      string
@@ -56,9 +60,10 @@ type Recovered struct {
 	*State
 	From   string          // the store that it came from; empty for the backup
 	Poison *replica.Poison // if set, the log was taken only up to there
-	// Whole says that the state has all that anybody was told. Otherwise the grid may have gone further, and its numbers must be skipped.
-	Whole bool
-	// LacksChanges says that a store has a later directory than the state, as after a change by an admin that the stores did not get.
+	Verdict
+	// QuietMs is the last time at which all the stores that have this log knew a leader to be at work.
+	QuietMs int64
+	// LacksChanges says that a server has a later directory than the state, as after a change by an admin that the stores did not get.
 	LacksChanges bool
 	// Forgotten is what Options.BackupOnly has done without, if that could be read. It shows which numbers have been used.
 	Forgotten *Recovered
@@ -82,15 +87,17 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 		r = &Recovered{State: backup, Forgotten: r}
 	}
 	r.DirectoryEpoch = v.directory.GetEpoch()
-	r.LacksChanges = r.DirectoryEpoch > r.Registry.GetDirectory().GetEpoch()
+	r.LacksChanges = r.DirectoryEpoch > r.Registry.GetDirectory().GetEpoch() || len(v.others.pastEpoch(r.Registry.GetDirectory().GetEpoch())) > 0 && !v.led
 	var floor uint64
-	if o.BackupOnly || v.lost() > 0 { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
+	if o.BackupOnly || v.inquest().lost() > 0 { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
 		floor = uint64(max(time.Now().Unix(), 0))
 	}
 	r.Successor = r.source().successor(v.heard, floor)
 	r.Successor.Roster = r.Successor.Roster.without(o.Without...)
 	succession := r.Successor.Succession
-	if !r.Whole {
+	if r.Whole && r.Registry.AllReported(queue.Mended) {
+		r.Successor.Forebear = &Forebear{End: r.source().at, Without: o.Without}
+	} else if !r.Whole {
 		succession.Drill = v.led
 		succession.date(v.heard, time.Now().UnixMilli())
 	}
@@ -103,6 +110,7 @@ func (v *survey) furthest(ctx context.Context, backup *State, replay Replay) (r 
 	if len(v.stores())+len(v.Addresses) == 0 && !v.BackupOnly {
 		return nil, errors.New("the backup is from before any store had joined. Give a store's address with --store, or --backup-only if the grid never had one")
 	}
+	v.askOthers(ctx, v.directory)
 	// The log can name a store that none of those heard had heard of.
 	for heard := false; !heard; heard = len(v.silent()) == 0 {
 		if err := v.hearAll(ctx); err != nil {
@@ -114,43 +122,62 @@ func (v *survey) furthest(ctx context.Context, backup *State, replay Replay) (r 
 			return nil, err
 		}
 		v.learn(r.Registry.GetDirectory())
+		v.askOthers(ctx, r.Registry.GetDirectory())
 	}
-	// Two stores had every confirmed entry, so the log of one may be missing.
-	empty := emptied(v.heard)
-	missing := v.lost() + len(empty)
-	if missing > 1 && len(empty) > 0 && r.Ledger.GetRequired() && !v.BackupOnly {
-		return nil, fmt.Errorf("these stores have lost their copy of the log, and may have had the newest of what users were told: %s. "+
-			"Start them on their own disks if those exist. Otherwise give --without %s, which may forget confirmed work",
-			strings.Join(empty, ", "), strings.Join(slices.Concat(v.Without, empty), ","))
+	q := v.inquest()
+	q.poisoned = r.Poison != nil
+	r.Verdict, err = q.judge(r.source())
+	for _, name := range furthest(v.heard) {
+		r.QuietMs = min(cmp.Or(r.QuietMs, math.MaxInt64), max(v.heard[name].LedMs, 1))
 	}
-	if len(furthest(v.heard)) == 0 && v.lost() < 2 && r.Ledger.GetRequired() && !v.BackupOnly {
-		return nil, errors.New("no store that answers has the log that followed this backup. Give --store ADDRESS if others have joined since, or --backup-only if the log is lost")
-	}
-	r.Whole = missing <= 1 && len(v.stores()) > 1 && len(furthest(v.heard)) > 0 && r.Poison == nil && r.Ledger.GetRequired()
-	return r, nil
+	return r, err
 }
 
-func (v *survey) stores() []*api.Node { return v.directory.Servers(api.Role_ROLE_STORE, "") }
+func (v *survey) inquest() inquest {
+	return inquest{Options: v.Options, stores: v.stores(), heard: v.heard, others: v.others, led: v.led}
+}
 
-// lost counts the grid's stores that are declared lost.
-func (v *survey) lost() int {
-	return len(slices.DeleteFunc(v.stores(), func(n *api.Node) bool { return !slices.Contains(v.Without, n.Name) }))
+// stores lists those to be heard. A bystander can only add to them, so that a cache which has been broken into cannot hide one.
+// A name that has gone to another machine thus comes twice.
+func (v *survey) stores() []*api.Node {
+	stores := v.directory.Servers(api.Role_ROLE_STORE, "")
+	for _, name := range v.others.pastEpoch(v.directory.GetEpoch()) {
+		for _, n := range v.others[name].Directory.Servers(api.Role_ROLE_STORE, "") {
+			if !slices.ContainsFunc(stores, func(known *api.Node) bool { return seatOf(known) == seatOf(n) }) {
+				stores = append(stores, n)
+			}
+		}
+	}
+	return stores
+}
+
+// askOthers asks the bystanders of a directory that have not been asked.
+func (v *survey) askOthers(ctx context.Context, d *api.Directory) {
+	ctx, cancel := context.WithTimeout(ctx, bystanderWait)
+	defer cancel()
+	unasked := slices.DeleteFunc(slices.Clone(d.GetNodes()), func(n *api.Node) bool { return v.askedOthers[seatOf(n)] })
+	for _, n := range unasked {
+		v.askedOthers[seatOf(n)] = true
+	}
+	maps.Copy(v.others, askBystanders(ctx, v.dialer, unasked, v.seenPass))
 }
 
 // A survey asks the stores what they have.
 type survey struct {
 	Options
-	dialer    *dial.Dialer
-	transport *http.Transport
-	pass      string
-	sealer    sealer
+	dialer         *dial.Dialer
+	transport      *http.Transport
+	pass, seenPass string
+	sealer         sealer
 
-	directory *api.Directory               // the newest
-	heard     map[string]*api.TailStanding // by name
-	at        map[string]string            // the address at which each was heard
-	answers   map[string]error             // by address
-	seats     map[seat]bool                // the entries of directories for which some store has answered
-	led       bool                         // some store has a leader at work
+	directory   *api.Directory               // the newest
+	heard       map[string]*api.TailStanding // by name
+	at          map[string]string            // the address at which each was heard
+	answers     map[string]error             // by address
+	seats       map[seat]bool                // the entries of directories for which some store has answered
+	others      bystanders
+	askedOthers map[seat]bool
+	led         bool // some store has a leader at work
 }
 
 func newSurvey(grid *registry.State, o Options) (*survey, error) {
@@ -162,10 +189,12 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 		return nil, err
 	}
 	pass, err := grid.Authority().Pass()
+	seenPass, unsigned := grid.Authority().SeenPass()
 	return &survey{
 		Options: o, dialer: dialer, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, sealer: grid.CaKey, directory: grid.Directory,
 		heard: map[string]*api.TailStanding{}, at: map[string]string{}, answers: map[string]error{}, seats: map[seat]bool{},
-	}, err
+		seenPass: seenPass, others: bystanders{}, askedOthers: map[seat]bool{},
+	}, cmp.Or(err, unsigned)
 }
 
 func (v *survey) client(transport http.RoundTripper, address string) api.TailClient {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -55,10 +54,9 @@ type Service struct {
 	entries, states *http.Transport
 
 	mu      sync.Mutex
-	office  *office                // nil unless this member leads
-	told    *replica.Still         // the newest state that an Await has let out under this office
-	listed  atomic.Pointer[listed] // the last listing that was worked out
-	changed chan struct{}          // closed and replaced when the office has anything new to say
+	office  *office        // nil unless this member leads
+	told    *replica.Still // the newest state that an Await has let out under this office
+	changed chan struct{}  // closed and replaced when the office has anything new to say
 }
 
 // New returns a Service, which the caller closes.
@@ -77,23 +75,6 @@ func (s *Service) Close() {
 
 // Transport is what entries travel on. A member that keeps it connected needs no handshakes when it comes to lead.
 func (s *Service) Transport() http.RoundTripper { return s.entries }
-
-type listed struct {
-	directory *api.Directory
-	roster    *Roster
-	listing   uint64
-}
-
-// listing is that of the machines' state.
-func (s *Service) listing() uint64 {
-	now := listed{directory: s.Registry.State().GetDirectory(), roster: s.Machine.Ledger().GetRoster()}
-	if last := s.listed.Load(); last != nil && last.directory == now.directory && last.roster == now.roster {
-		return last.listing
-	}
-	now.listing = listing(now.directory.Servers(api.Role_ROLE_STORE, ""), now.roster)
-	s.listed.Store(&now)
-	return now.listing
-}
 
 // update runs fn on an office, and wakes those that wait for it.
 func (s *Service) update(o *office, fn func()) {
@@ -200,6 +181,18 @@ func (s *Service) Replaced() error {
 		return nil
 	}
 	return s.office.stalled()
+}
+
+// Doubt says why no store may be removed, if this leader is waiting for some to show that its disk is not old. With fewer, less would seem to do.
+func (s *Service) Doubt() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.office == nil {
+		return errUntried
+	} else if s.office.mayShrink() {
+		return nil
+	}
+	return cmp.Or(s.office.awaitsProof(), errUntried)
 }
 
 // Unkept reports whether the stores could not keep a new entry, though they may have all so far.
@@ -322,10 +315,6 @@ func (s *Service) Lead(ctx context.Context) {
 	for ticker := time.NewTicker(review); ; {
 		var next *Command
 		d, mayEnrol := s.Registry.State().GetDirectory(), s.MayEnrol()
-		// The entry that names a store may have gone out before it was applied, with the listing from before. This one carries the new.
-		if roster := s.Machine.Ledger().GetRoster(); roster != nil && listed != nil && storesDiffer(listed, d) && s.propose(ctx, &Command{Kind: &Command_Roster{roster}}) != nil {
-			return
-		}
 		committed, err := s.Log.Committed(mark.Term) // after d, so that it covers that
 		if err != nil {
 			return
@@ -370,10 +359,6 @@ func (s *Service) Lead(ctx context.Context) {
 			return
 		}
 	}
-}
-
-func storesDiffer(a, b *api.Directory) bool {
-	return a != b && listing(a.Servers(api.Role_ROLE_STORE, ""), nil) != listing(b.Servers(api.Role_ROLE_STORE, ""), nil)
 }
 
 // propose fails only when ctx has ended.

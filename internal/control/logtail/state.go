@@ -20,7 +20,7 @@ func (f *feeder) sendState(ctx context.Context) (base *api.TailPoint, err error)
 		self := f.office.self
 		base = self.At(term, index)
 		_, err := f.Log.Committed(self.Term) // or the state may be a later leader's
-		return storeReceiver{f.rebases, f.sealer, &api.TailStanding{Leader: self, Committed: f.office.committed(index, f.listing()), Base: base}}, err
+		return storeReceiver{f.rebases, f.sealer, &api.TailStanding{Leader: self, Committed: f.office.committed(index), Base: base}}, err
 	})
 	return base, err
 }

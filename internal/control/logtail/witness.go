@@ -1,11 +1,6 @@
 package logtail
 
-import (
-	"fmt"
-	"hash/fnv"
-
-	"example.org/tess/api"
-)
+import "example.org/tess/api"
 
 // Matchmakers whose disks may be old ask the stores whether anything has been confirmed that they lack. One zone's stores may have
 // old disks too, since a machine goes back to its snapshot whole, and nothing on a disk shows that. What a store can say is whether
@@ -55,14 +50,4 @@ func (o *office) hiders(said func(*store) word) map[*store]bool {
 		}
 	}
 	return found
-}
-
-// listing identifies the stores of a directory and the roster. A committed point carries it, so that
-// a member which has not applied that point can tell whether it knows whom to ask.
-func listing(stores []*api.Node, roster *Roster) uint64 {
-	h := fnv.New64a()
-	for _, n := range stores {
-		fmt.Fprintf(h, "%q %q %q %q %q\n", n.Name, n.Address, n.Site, n.Region, roster.seat(n.Name).GetAddress())
-	}
-	return h.Sum64()
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/core"
 )
 
@@ -38,9 +40,9 @@ func proofs() map[string]bool {
 
 func TestTheStoresTestifyUnlessASilentOneAndAnOldOneCouldHideAnEntry(t *testing.T) {
 	for answers, want := range proofs() {
-		o := newOffice(&api.TailPoint{Group: 1}, &Ledger{Roster: rosterOf(fourStoresAtThreeSites()...)}, false)
+		o := newOffice(&api.TailPoint{Group: 1, Term: 1, Index: 9}, &Ledger{Roster: rosterOf(fourStoresAtThreeSites()...)}, false)
 		o.list(fourStoresAtThreeSites(), 0)
-		got, err := o.testimony(o.spell(answers), o.self.At(1, 9), 0)
+		got, err := o.testimony(o.spell(answers))
 		if (err == nil) != want || want && (got.Term != 1 || got.Committed.Index != uint64(strings.LastIndexAny(answers, "cr"))) {
 			t.Errorf("the answers %s give %v, %v", answers, got, err)
 		}
@@ -102,18 +104,37 @@ func TestAStoreThatJoinsLaterRaisesNoDoubt(t *testing.T) {
 	}
 }
 
-func TestAMemberThatKnowsOtherStoresThanTheLogDoesNotTestify(t *testing.T) {
+func TestAMemberTestifiesOnlyForWhatItsOwnLogNames(t *testing.T) {
 	nodes := fourStoresAtThreeSites()
-	o := enrolled(false, nodes[:3]...)
-	before, after := listing(nodes[:3], rosterOf(nodes[:3]...)), listing(nodes, rosterOf(nodes[:3]...))
-	for _, c := range []struct {
-		applied, listing uint64
-		want             error
-	}{{1, after, errOtherStores}, {1, before, nil}, {2, after, nil}} {
-		heard := o.spell("ccc")
-		heard["2"].Committed.Listing = c.listing
-		if _, err := o.testimony(heard, o.self.At(1, c.applied), before); !errors.Is(err, c.want) {
-			t.Errorf("%+v gives %v", c, err)
+	for _, n := range nodes {
+		n.Role = api.Role_ROLE_STORE
+	}
+	applied := setting{&api.Directory{Epoch: 1, Nodes: nodes[:3]}, &Ledger{Roster: rosterOf(nodes[:3]...)}}
+	joining, err := (&registry.State{Directory: &api.Directory{Epoch: 2, Nodes: nodes}}).Command()
+	check(err)
+	for what, c := range map[string]struct {
+		unapplied    []replica.Command
+		last, seen   uint64
+		answers, why string
+	}{
+		"with all that there is":         {nil, 2, 1, "rrr-", ""},
+		"behind the stores":              {nil, 1, 1, "ccc-", errLacksEntries.Error()},
+		"behind a cache":                 {nil, 2, 2, "ccc-", "cache"},
+		"with a store in its last entry": {[]replica.Command{joining}, 3, 2, "rrrr", ""},
+		"with that store silent":         {[]replica.Command{joining}, 3, 2, "rrr-", "3: "},
+	} {
+		o, answers := enrolled(false, nodes...), map[seat]answer{}
+		heard := o.spell(c.answers)
+		for _, n := range nodes {
+			if answers[seatOf(n)] = (answer{standing: heard[n.Name]}); heard[n.Name] == nil {
+				answers[seatOf(n)] = answer{err: errBroken}
+			}
+		}
+		settings, err := applied.through(c.unapplied)
+		check(err)
+		_, err = testify(settings, o.self.At(1, c.last), answers, bystanders{"cache": {Directory: &api.Directory{Epoch: c.seen}}})
+		if (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
+			t.Errorf("a member %s says %v", what, err)
 		}
 	}
 }

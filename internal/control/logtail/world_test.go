@@ -327,7 +327,7 @@ func (w *world) feed(l *leader, store *simStore) {
 func (w *world) send(l *leader, name string, s *session) {
 	m := &api.TailAppend{Leader: l.self}
 	if l.office.inOffice() {
-		m.Committed = l.office.committed(l.committed, 0)
+		m.Committed = l.office.committed(l.committed)
 	}
 	if l.office.keeps(name) {
 		if s.after.GetIndex() < l.compacted {
@@ -348,7 +348,7 @@ func (w *world) send(l *leader, name string, s *session) {
 
 func (w *world) rebase(l *leader, store *simStore, base *api.TailPoint) error {
 	state, _ := binary.Append(nil, binary.BigEndian, l.group.ids(base.Index))
-	parts := []*api.TailPart{{Standing: &api.TailStanding{Leader: l.self, Committed: l.office.committed(base.Index, 0), Base: base}}, {State: state}, {End: true}}
+	parts := []*api.TailPart{{Standing: &api.TailStanding{Leader: l.self, Committed: l.office.committed(base.Index), Base: base}}, {State: state}, {End: true}}
 	head, err := tail.Receive(store.fs, tail.Folder, func() (*api.TailPart, error) {
 		if len(parts) == 0 {
 			return nil, io.ErrUnexpectedEOF

@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -66,21 +65,28 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	if err != nil {
 		return nil, nil, fmt.Errorf("the backup describes no grid: %w", err)
 	}
-	first := []replica.Command{upgradeCommand(), {Tag: registry.Tag}, found.Successor.Founding()}
-	if found.Whole {
-		first = append(first, replica.Command{Tag: catalog.Tag})
-	} else {
-		if first[0].Data, err = skipLostHistory(found, founded); err != nil {
+	m := newMachines()
+	skipper := queue.Skipper{Queue: m.queue, Founded: founded, QuietMs: found.QuietMs, NewKey: rand.Uint64}
+	first := []replica.Command{{Tag: queue.Tag}, {Tag: registry.Tag}, found.Successor.Founding(), upgradeCommand()}
+	if !found.Exact {
+		if now := time.Now(); !now.After(founded) { // where no log shows how far the grid went, only the clock can bound that
+			return nil, nil, fmt.Errorf("this machine's clock says %s, which is before the grid was made; a restore that may lack a store's log needs a right clock", now.Format(time.DateTime))
+		}
+		skipper.Unsure = new(lostHistory(found))
+	}
+	if !found.Whole {
+		if first[0].Data, err = queue.EncodeRestored(founded, *skipper.Unsure, rand.Uint64); err != nil {
 			return nil, nil, err
 		}
-		first = append(first, upgradeCommand())
+	}
+	if found.Successor.GetForebear() != nil {
+		first = append(first, replica.Command{Tag: queue.Tag, Data: queue.EncodeMended()})
 	}
 	state, err := os.Open(found.File)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer state.Close()
-	m := newMachines()
 	made := filepath.Join(string(scratch), "made")
 	cfg := m.config(made, name, address)
 	restorer := registry.Restorer{Machine: m.registry, Dir: made, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
@@ -89,7 +95,7 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 		restorer.NodeTokens = found.Forgotten.Registry.GetNodeTokens()
 	}
 	cfg.Machines[registry.Tag] = restorer
-	cfg.Machines[catalog.Tag] = queue.FileSkipper{Catalog: catalog.New(), Founded: founded, Taken: found.Spent.LastMs}
+	cfg.Machines[queue.Tag] = skipper
 	if _, err = replica.Restore(cfg, state, first...); err != nil {
 		return nil, nil, err
 	}
@@ -103,26 +109,18 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	return m.registry.State(), found, os.RemoveAll(string(scratch))
 }
 
-// skipLostHistory returns the queue's command for a state past which the grid may have gone. Where no log shows how far, only the clock can bound that.
-func skipLostHistory(found *logtail.Recovered, founded time.Time) ([]byte, error) {
-	if now := time.Now(); !now.After(founded) {
-		return nil, fmt.Errorf("this machine's clock says %s, which is before the grid was made; a restore that lacks a store's log needs a right clock", now.Format(time.DateTime))
-	}
-	var lost queue.Spent
+// lostHistory says what is known of the history that may have followed a state.
+func lostHistory(found *logtail.Recovered) (lost queue.Spent) {
 	if f := found.Forgotten; f != nil {
-		if lost.Versions = f.Spent.Versions; f.Whole {
+		if lost.Versions = f.Spent.Versions; f.Exact {
 			lost = f.Spent
 			lost.Whole = true
 		}
 	}
 	latest := cmp.Or(found.Forgotten, found)
-	wishes := latest.Spent.Wishes
-	if !latest.Whole { // two stores that it lacks may have had more
-		wishes = wishes.Unknown()
-	}
-	lost.Paced, lost.Wishes = latest.Registry.AllReported(queue.Oldest), wishes.Since(found.Spent.Wishes)
-	lost.Ruled = latest.Registry.AllReported(queue.Ruled)
-	return queue.EncodeRestored(founded, lost, rand.Uint64)
+	lost.Paced, lost.Ruled = latest.Registry.AllReported(queue.Oldest), latest.Registry.AllReported(queue.Ruled)
+	lost.Wishes = latest.Spent.Since(found.Spent.Wishes)
+	return lost
 }
 
 // A scratch is the folder in which a restore builds states.

@@ -15,7 +15,7 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// All this but FileSkipper is for a restore that lacks some store's log, or is told to do without. One that has it all goes on as a new leader would.
+// Most of this is for a restore that lacks some store's log, or is told to do without. One that seems to have it all only uses a Skipper.
 
 // A jump moves counters past all that other histories of the grid can have used, if none rises faster than its rate.
 //
@@ -69,20 +69,60 @@ func (j jump) skipFiles(tx *record.Txn) {
 	catalog.SkipIDs(tx, j.from(files, 1_000_000)-files)
 }
 
-// A FileSkipper stands in for the catalogue during a restore that seems to have all the history, and is never part of a log.
-// Its one command, which is empty, moves files' numbers on all the same. Stores that have gone back to old folders look just like
-// current ones, and caches and pilots know a file with no checksum only by its number. Nobody sees these numbers, so that costs nothing.
-type FileSkipper struct {
-	*catalog.Catalog
+// A Skipper stands in for the queue during a restore that seems to have all the history, and is never part of a log. Its own
+// command is empty, and moves numbers on. All that was under way goes on as it would under a new leader.
+//
+// Files' numbers always move, since nobody sees them, and caches and pilots know a file with no checksum by nothing else.
+type Skipper struct {
+	*Queue
 	Founded time.Time
-	Taken   int64 // as in Spent.LastMs
+	// Unsure is set if stores may have gone back to old folders, which look just like current ones. Every number that a user sees then moves too.
+	Unsure *Spent
+	// QuietMs is a time until which the state is known to have been the grid's, so that an idle grid does not skip its users' seeds for nothing.
+	QuietMs int64
+	NewKey  func() uint64
 }
 
 // Apply implements replica.Machine.
-func (f FileSkipper) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
-	tx := &record.Txn{Batch: b}
-	newJump(f.Founded.UnixMilli(), f.Taken, now.UnixMilli()).skipFiles(tx)
-	return nil, tx.Err()
+func (k Skipper) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
+	if len(cmd) > 0 {
+		return k.Queue.Apply(b, now, cmd)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := &step{Queue: k.Queue, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), age: k.counters.GetAge(), format: k.counters.GetVersion()}
+	jump := newJump(k.Founded.UnixMilli(), s.counters.GetNowMs(), s.now)
+	if k.Unsure == nil {
+		jump.skipFiles(&s.Txn)
+		return nil, s.Err()
+	}
+	c, seedsJump := newRestored(k.Founded, *k.Unsure, k.NewKey), jump
+	if k.QuietMs <= s.now { // a burst of seeds may have come back meanwhile
+		seedsJump.backupMs = min(jump.backupMs, uint64(s.now-k.QuietMs+seedRestMs))
+	}
+	s.skipSeeds(c, seedsJump)
+	s.skipNumbers(c, jump)
+	s.counters.Version = max(s.counters.Version, (&Command{Kind: &Command_Restored{c}}).format())
+	s.flush()
+	return nil, s.Err()
+}
+
+// skipNumbers moves on every counter but those of seeds and attempts.
+func (s *step) skipNumbers(c *Restored, jump jump) {
+	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
+	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
+	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)
+	jump.skipFiles(&s.Txn)
+	if !c.GetThorough() {
+		return
+	}
+	_, versions := catalog.Used(&s.Txn)
+	highest := max(versions, c.GetVersions())
+	floor := jump.fromVersion(highest)
+	if c.GetPaced() {
+		floor = jump.from(highest, 1)
+	}
+	catalog.SkipVersions(&s.Txn, uint32(floor-versions))
 }
 
 // restored makes a backup safe to go on from. The history that followed it is lost, but stores, caches and pilots
@@ -90,18 +130,8 @@ func (f FileSkipper) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error
 func (s *step) restored(c *Restored) {
 	jump := newJump(c.GetFoundedMs(), s.counters.GetNowMs(), s.now)
 	s.skipSeeds(c, jump)
-	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
-	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
-	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)
-	jump.skipFiles(&s.Txn)
-	_, versions := catalog.Used(&s.Txn)
+	s.skipNumbers(c, jump)
 	if c.GetThorough() {
-		highest := max(versions, c.GetVersions())
-		floor := jump.fromVersion(highest)
-		if c.GetPaced() {
-			floor = jump.from(highest, 1)
-		}
-		catalog.SkipVersions(&s.Txn, uint32(floor-versions))
 		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
 	}
 
@@ -205,6 +235,10 @@ func SpentIn(r pebble.Reader) (Spent, error) {
 // EncodeRestored marshals the command that must be the first after a restore that may have left out some of the history.
 // Only the restore applies it: the others get the state that it leaves.
 func EncodeRestored(founded time.Time, lost Spent, newKey func() uint64) ([]byte, error) {
+	return Encode(&Command{Kind: &Command_Restored{newRestored(founded, lost, newKey)}})
+}
+
+func newRestored(founded time.Time, lost Spent, newKey func() uint64) *Restored {
 	// Release 0.8 may have given any seed under a key that the state knows, even under that of a task which has yet to start.
 	key := newKey() // of both counters, as in takeSeeds
 	orNew := func(next *api.Seeds) *api.Seeds {
@@ -213,9 +247,9 @@ func EncodeRestored(founded time.Time, lost Spent, newKey func() uint64) ([]byte
 		}
 		return &api.Seeds{Key: key}
 	}
-	return Encode(&Command{Kind: &Command_Restored{&Restored{
+	return &Restored{
 		Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: orNew(lost.Seeds), RangeSeeds: orNew(lost.RangeSeeds), Versions: lost.Versions, Paced: lost.Paced,
 		SkipsSeeds: lost.Ruled, ClosesSharedSeeds: lost.Ruled && !lost.Whole,
 		KeepsMs: lost.keepsMs, Shares: slices.Collect(maps.Values(lost.shares)),
-	}}})
+	}
 }

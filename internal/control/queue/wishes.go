@@ -2,7 +2,6 @@ package queue
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -29,34 +28,19 @@ func wishesIn(r pebble.Reader) (Wishes, error) {
 		}))
 }
 
-// Since returns those that differ from a backup's, for what that has.
+// Since returns what must change in a backup, for what that has. Readers are as they last were. No task
+// expires, since anything that came after the backup may have counted on it.
 func (w Wishes) Since(backup Wishes) Wishes {
 	changed := newWishes()
-	var forgotten []*catalog.Header
 	for ref, h := range w.shares {
-		if was := backup.shares[ref]; was == nil {
-			forgotten = append(forgotten, h)
-		} else if !proto.Equal(h, was) {
+		if was := backup.shares[ref]; was != nil && !proto.Equal(h, was) {
 			changed.shares[ref] = h
 		}
 	}
 	for task, was := range backup.keepsMs {
-		switch keep, remains := w.keepsMs[task]; {
-		case !remains || was == 0:
-		case keep == 0 || slices.ContainsFunc(forgotten, func(h *catalog.Header) bool { return h.GetSeal().MadeOf(task) }):
+		if was != 0 {
 			changed.keepsMs[task] = 0
-		case keep > was:
-			changed.keepsMs[task] = keep
 		}
 	}
 	return changed
-}
-
-// Unknown stands for the wishes that followed w, if no log shows them. Any task may have been kept for ever.
-func (w Wishes) Unknown() Wishes {
-	later := Wishes{map[uint64]int64{}, w.shares}
-	for task := range w.keepsMs {
-		later.keepsMs[task] = 0
-	}
-	return later
 }

@@ -19,6 +19,14 @@ func (ca CA) CheckAddressPass(address, pass string) error {
 	return ca.checkText(addressText+address, pass)
 }
 
+const seenText = "tess: may ask what a server has seen of the grid's history"
+
+// SeenPass returns what lets its bearer ask that. It is shown to every server, so it opens nothing else.
+func (ca CA) SeenPass() (string, error) { return ca.signText(seenText) }
+
+// CheckSeenPass needs only the authority's certificate and gate.
+func (ca CA) CheckSeenPass(pass string) error { return ca.checkText(seenText, pass) }
+
 func (ca CA) signText(text string) (string, error) {
 	key, err := x509.ParsePKCS8PrivateKey(ca.Key)
 	if err != nil {

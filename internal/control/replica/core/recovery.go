@@ -395,6 +395,8 @@ func (c *Core) waiting() string {
 		return "waiting for the leader to admit it"
 	case c.recovery.pending && c.recovery.outrun:
 		return "the stores know of entries that these disks lack, so it is waiting to hear from the silent matchmakers; if those are lost, restore a backup"
+	case c.recovery.pending && len(unheard) > 0 && c.hearing.refusal != nil:
+		return fmt.Sprintf("waiting to hear from %s, since %v", strings.Join(unheard, ", "), c.hearing.refusal)
 	case c.recovery.pending && len(unheard) > 0:
 		return "waiting to hear from " + strings.Join(unheard, ", ")
 	case c.recovery.pending && c.moved():

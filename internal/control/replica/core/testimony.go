@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -24,7 +25,7 @@ import (
 //   - The first leader of an era claims the stores before it tells anything (see package logtail). If an earlier leader has
 //     got one more entry to them meanwhile, they refuse it. No promise therefore rests on the clock that numbers the eras.
 //   - Each message says how far its sender's log is committed. A leader that lacks such an entry of an earlier era counts
-//     nothing from that member, and has it copy the state anew. It keeps its id, since the leader may need it for a quorum.
+//     nothing from that member, and has it copy the state anew. It keeps a copy of its disk, and its id, since the leader may need it for a quorum.
 
 const (
 	eraBits = 20
@@ -46,6 +47,7 @@ type hearing struct {
 	asked     map[uint64]bool // the lives that have asked since the last Question
 	answered  []uint64        // those that had asked before the stores were, so that the testimony covers their earlier lives
 	testimony *Testimony
+	refusal   error
 }
 
 // answers reports whether a member has lately sent this one a report.
@@ -80,8 +82,28 @@ func (c *Core) Question() (lives []uint64) {
 	return slices.Sorted(maps.Keys(c.hearing.asked))
 }
 
-// AppliedAt returns the last entry that has been applied.
-func (c *Core) AppliedAt() *Position { return c.applied.GetPosition() }
+// Unapplied returns the commands on disk past the applied state, and the last entry there.
+func (c *Core) Unapplied() (commands []*Command, last *Position, err error) {
+	for next := max(c.applied.GetPosition().GetIndex(), c.log.baseIndex) + 1; next <= c.log.lastIndex(); {
+		entries, err := c.log.Entries(next, c.log.lastIndex()+1, maxBatch)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, e := range entries {
+			if batch := new(Batch); e.GetType() == pb.EntryNormal {
+				if err := proto.Unmarshal(e.Data, batch); err != nil {
+					return nil, nil, err
+				}
+				commands = append(commands, batch.Commands...)
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return commands, c.log.last(), nil
+}
+
+// NoteRefusal takes the reason for which the stores gave no testimony when they were last asked, or nil. It is only shown.
+func (c *Core) NoteRefusal(why error) { c.hearing.refusal = why }
 
 // Testify takes the word of stores that must know of every confirmed entry (see package logtail).
 func (c *Core) Testify(lives []uint64, t *Testimony) {
@@ -97,9 +119,14 @@ func (c *Core) testimonyFor(life uint64) *Testimony {
 }
 
 func (c *Core) takeTestimony(t *Testimony) {
-	if old := c.recovery.testimony; t != nil {
-		c.recovery.testimony = &Testimony{Term: max(t.Term, old.GetTerm()), Committed: fresher(t.Committed, old.GetCommitted())}
+	if t != nil {
+		c.recovery.testimony = t.With(c.recovery.testimony)
 	}
+}
+
+// With returns a testimony that says all that either does.
+func (t *Testimony) With(other *Testimony) *Testimony {
+	return &Testimony{Term: max(t.GetTerm(), other.GetTerm()), Committed: fresher(t.GetCommitted(), other.GetCommitted())}
 }
 
 func fresher(p, q *Position) *Position {

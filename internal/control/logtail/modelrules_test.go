@@ -1,0 +1,66 @@
+package logtail
+
+import (
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/tail"
+)
+
+// rules are the product's decisions, as the model calls them. Each switch puts one of release 0.9 back, by hiding from the product what that did not ask.
+type rules struct {
+	trustsAnyCopy     bool // every store that has a copy is current
+	trustsAnEmptyOne  bool // for a leader, so is one that has none
+	testifiesBehind   bool // a member testifies whatever its own log has
+	neverYields       bool // a store keeps what an era began without
+	countsWhenDeposed bool // a leader counts on a store's new process without asking whether it still leads
+	vouchesIfWhole    bool // a restore that lacks at most one store's log says that nothing is lost
+}
+
+func revived(c *tail.Chain) *tail.Chain { return c.Revive(1) }
+
+func heartbeatOf(leader, committed *api.TailPoint, vouches bool) *api.TailAppend {
+	m := &api.TailAppend{Leader: leader, Committed: committed}
+	if vouches {
+		m.Vouches = 1
+	}
+	return m
+}
+
+// testify returns the furthest committed entry, or nil if the member must wait.
+func (r rules) testify(own setting, last *api.TailPoint, answers map[seat]answer) *api.TailPoint {
+	for _, a := range answers {
+		if r.trustsAnyCopy && a.err == nil {
+			a.standing.Current = true
+		}
+	}
+	if r.testifiesBehind {
+		last = last.At(math.MaxUint64, 0)
+	}
+	t, err := testify([]setting{own}, last, answers, nil)
+	if err != nil {
+		return nil
+	}
+	return last.At(t.Committed.GetTerm(), t.Committed.GetIndex())
+}
+
+func (r rules) judge(o *office, name string, s *api.TailStanding, committed uint64) error {
+	if r.neverYields && s.Committed != nil && o.ledger.lacks(s.Committed, o.self.At(o.self.Term, committed)) {
+		return errOtherHistory
+	}
+	if r.trustsAnyCopy && s.Committed != nil {
+		s.Current = true
+	} else if r.trustsAnEmptyOne && s.Committed == nil {
+		s = proto.CloneOf(s)
+		s.Current, s.Committed = true, &api.TailPoint{Group: 1, Term: 1, Index: 1, Run: 1}
+	}
+	return o.judge(name, s, committed, 0)
+}
+
+// restore reports whether a restore lets running jobs go on, and whether it says that nothing is lost.
+func (r rules) restore(found source, stores []*api.Node, heard map[string]*api.TailStanding, without []string) (whole, claims bool, err error) {
+	v, err := inquest{Options: Options{Without: without}, stores: stores, heard: heard}.judge(found)
+	return v.Whole, v.Proven || r.vouchesIfWhole && v.Whole, err
+}
