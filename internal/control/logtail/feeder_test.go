@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
+	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -78,5 +79,45 @@ func TestAStatesTransferOutlivesTheCallThatBeganIt(t *testing.T) {
 	call("entries follow", store.follows.Load)
 	if n := store.states.Load(); n != 1 {
 		t.Errorf("the state was sent %d times", n)
+	}
+}
+
+// An emptyStore takes any claim.
+type emptyStore struct{ api.UnimplementedTailHandler }
+
+func (emptyStore) Look(context.Context, *api.TailRequest) (*api.TailStanding, error) {
+	return &api.TailStanding{Name: "0"}, nil
+}
+
+func (emptyStore) Follow(_ context.Context, stream *connect.BidiStream[api.TailAppend, api.TailAck]) error {
+	if _, err := stream.Receive(); err != nil {
+		return err
+	}
+	return stream.Send(&api.TailAck{Appends: 1})
+}
+
+func TestADeposedLeaderCountsOnNoStore(t *testing.T) {
+	_, h := api.NewTailHandler(emptyStore{})
+	server := httptest.NewUnstartedServer(h)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	for _, deposed := range []bool{false, true} {
+		log, o, ledger := replicatest.Start(t, map[byte]replica.Machine{}), enrolled(false, storesAt("a")...), new(Machine)
+		o.self.Term = log.Mark().Term
+		ledger.current.Store(o.ledger)
+		beforeTheClaim := func(context.Context, *api.Directory) error {
+			if deposed {
+				log.Outdate("a test says so")
+			}
+			return nil
+		}
+		s := &Service{Config: Config{Node: nodetest.New(t, nil).Matchmaker, Log: log, Machine: ledger, Recall: beforeTheClaim}, changed: make(chan struct{})}
+		f := newFeeder(s, o, o.store("0").node, sealer("key"))
+		f.looks = api.NewTailClient(server.Client(), server.URL)
+		f.appends = f.looks
+		if err := f.follow(t.Context()); (o.store("0").fenced == silent) != deposed {
+			t.Errorf("deposed: %t, it ends with %v, and has the store as %+v", deposed, err, o.store("0"))
+		}
 	}
 }
