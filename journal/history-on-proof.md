@@ -53,7 +53,7 @@ In the project, a switch puts each of six old rules back, and the search must fi
 Its first run on our fix failed, three times over:
 
 - **A store with an old disk forgets the new leader's claim,** so a paused leader could still confirm on it. Nobody had reported that ([6410](bugs/6410-old-store-forgets-a-claim.md)).
-- **Removing a store ended a leader's doubt,** since fewer were then left to hear. A leader in doubt now refuses removals, and `quorum lost` is the operator's word.
+- **Removing a store ended a leader's doubt,** since fewer were then left to hear. We first refused such removals, which stranded a sole matchmaker that had lost two stores. The leader now goes on counting a removed store as one that could have confirmed an entry with another. A later leader does not, so that needs an old disk, a lost store, a silent one and a second start.
 - **A paused leader can have one more entry confirmed between a testimony and the claims.** The new era then never serves, and it takes a restore, which finds the entry. That was known (118), and the model now allows for it.
 
 It does not have entries that are not committed, a second fault after repair, what follows a restore, or the bystanders. The two seeded simulations and tests on processes have those.

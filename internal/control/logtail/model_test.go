@@ -194,7 +194,7 @@ func (s *modelState) clone() *modelState {
 // editOffice gives a clone a copy of a leader's office.
 func (s *modelState) editOffice(leader int) *office {
 	o := *s.leaders[leader].office
-	o.stores = maps.Clone(o.stores)
+	o.stores, o.removed = maps.Clone(o.stores), slices.Clone(o.removed)
 	for name, known := range o.stores {
 		o.stores[name] = new(*known)
 	}
@@ -284,7 +284,7 @@ func (m *model) commits(s *modelState, quorum byte, yield func(*modelState, stri
 		}
 		log(s, seatsKind, seated)
 	}
-	if i := 1 + s.removals; s.removals < m.removals && l.office.mayShrink() {
+	if i := 1 + s.removals; s.removals < m.removals {
 		s = s.clone()
 		if s.removals++; !m.removedRunOn {
 			s.stores[i].chain = revived(s.stores[i].chain)

@@ -70,6 +70,9 @@ func (m *model) fingerprints(s *modelState) (ofStores, whole fingerprint) {
 		o := l.office
 		p.log(l.log)
 		p.flags(o.inOffice())
+		for _, gone := range o.removed {
+			p.add(uint64(whenJudged(gone)), uint64(gone.fenced))
+		}
 		enrols := o.count(o.seated) < len(o.stores)
 		for _, n := range m.nodes {
 			known := o.store(n.Name)

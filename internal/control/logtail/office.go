@@ -37,6 +37,8 @@ type office struct {
 	self   *api.TailPoint
 	ledger *Ledger
 	stores map[string]*store // nil until they are listed
+	// removed are those that have left while this leader was in doubt. What they may have confirmed with another is still to be ruled out.
+	removed []*store
 	// small says that the group has one or two voters now, and doubted that it had when this leader's process started.
 	// All its disks may then be old, and only the stores can tell.
 	small, doubted bool
@@ -85,6 +87,11 @@ func (o *office) list(nodes []*api.Node, index uint64) {
 			s = &store{trouble: errUntried, namedAt: index}
 		}
 		s.node, o.stores[n.Name] = n, s
+	}
+	for name, s := range old {
+		if o.stores[name] == nil && !o.proved {
+			o.removed = append(o.removed, s)
+		}
 	}
 	o.take(o.ledger)
 }
@@ -199,9 +206,6 @@ func (o *office) maySucceed() bool {
 func (o *office) inOffice() bool {
 	return o.ledger.GetSuccession() == nil && !o.inDoubt(whenClaimed)
 }
-
-// mayShrink reports whether a store may be removed. After a restore, the operator has said which are lost.
-func (o *office) mayShrink() bool { return o.ledger.GetSuccession() != nil || o.inOffice() }
 
 // noteProof keeps a store that joins later from raising the doubt anew.
 func (o *office) noteProof() { o.proved = o.stores != nil && o.inOffice() }

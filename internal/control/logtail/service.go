@@ -183,18 +183,6 @@ func (s *Service) Replaced() error {
 	return s.office.stalled()
 }
 
-// Doubt says why no store may be removed, if this leader is waiting for some to show that its disk is not old. With fewer, less would seem to do.
-func (s *Service) Doubt() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.office == nil {
-		return errUntried
-	} else if s.office.mayShrink() {
-		return nil
-	}
-	return cmp.Or(s.office.awaitsProof(), errUntried)
-}
-
 // Unkept reports whether the stores could not keep a new entry, though they may have all so far.
 func (s *Service) Unkept() bool {
 	s.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -135,6 +136,73 @@ func (w *world) run() {
 		}
 	}
 	panic("the last restored group never serves")
+}
+
+// runOldMachines has a sole matchmaker go back to a snapshot together with a store, while other stores are down or behind.
+func (w *world) runOldMachines() {
+	workAWhile := func() {
+		for range w.rand.IntN(200 * len(w.stores)) {
+			w.work()
+		}
+	}
+	setDown := func(s *simStore, down bool) {
+		if s.down != down {
+			s.down = down
+			w.reboot(s, s.fs)
+		}
+	}
+	for range 6 {
+		for _, s := range w.stores {
+			setDown(s, false)
+		}
+		workAWhile()
+		behind, old, away, r := pick(w.rand, w.stores), pick(w.rand, w.stores), pick(w.rand, w.stores), w.real
+		early := &group{epoch: r.epoch, id: r.id, origin: r.origin, committed: r.committed, term: r.term, small: true}
+		image := pick(w.rand, []*vfs.MemFS{cutPower(old.fs), cutPower(old.fs), old.fs, vfs.NewCrashableMem()})
+		setDown(behind, true)
+		if workAWhile(); w.real != r || !w.mayLoseDisk() {
+			continue
+		}
+		w.seen["a machine goes back"]++
+		old.harmed, old.knows, w.groups = true, 0, []*group{early}
+		w.reboot(old, image)
+		setDown(behind, false)
+		setDown(away, true)
+		workAWhile()
+		w.groups = []*group{w.restore(nil)}
+	}
+}
+
+// failures runs some seeds of runOldMachines.
+func failures(neverDoubts bool) (problems []string, rollbacks int) {
+	for seed := range uint64(60) {
+		func() {
+			defer func() {
+				if p := recover(); p != nil {
+					problems = append(problems, fmt.Sprintf("seed %d: %v", seed, p))
+				}
+			}()
+			w := newWorld(seed)
+			w.neverDoubts = neverDoubts
+			w.runOldMachines()
+			rollbacks += w.seen["a machine goes back"]
+		}()
+	}
+	return problems, rollbacks
+}
+
+func TestSeedsWithOldMachines(t *testing.T) {
+	t.Parallel()
+	if problems, rollbacks := failures(false); len(problems) > 0 || rollbacks == 0 {
+		t.Errorf("after %d rollbacks: %v", rollbacks, problems)
+	}
+}
+
+func TestSeedsNoticeALeaderThatNeverDoubtsItsDisk(t *testing.T) {
+	t.Parallel()
+	if problems, _ := failures(true); !strings.Contains(fmt.Sprint(problems), "a leader of epoch") {
+		t.Errorf("no leader has told another history: %v", problems)
+	}
 }
 
 // TESS_SIM_SEEDS=1-100000 runs others, and TESS_SIM_TRACE=1 shows each fault.

@@ -1,6 +1,11 @@
 package logtail
 
-import "example.org/tess/api"
+import (
+	"maps"
+	"slices"
+
+	"example.org/tess/api"
+)
 
 // Matchmakers whose disks may be old ask the stores whether anything has been confirmed that they lack. One zone's stores may have
 // old disks too, since a machine goes back to its snapshot whole, and nothing on a disk shows that. What a store can say is whether
@@ -37,15 +42,16 @@ func (o *office) couldHide(said func(*store) word) bool {
 }
 
 // hiders returns the stores that are silent or have lost their copy, and that could hide an entry with some other.
+// One that an operator has removed or declared lost is not waited for, though it may be that other.
 func (o *office) hiders(said func(*store) word) map[*store]bool {
-	found := map[*store]bool{}
+	found, all := map[*store]bool{}, slices.AppendSeq(slices.Clone(o.removed), maps.Values(o.stores))
 	nobodyAnswers := o.count(func(s *store) bool { return said(s) > silent }) == 0
 	for _, s := range o.stores {
 		accomplice := func(other *store) bool {
 			bothHarmed := max(said(s), said(other)) <= forgetful
 			return other.zone != s.zone && (bothHarmed || said(s) == silent && said(other) < current)
 		}
-		if !s.excused && said(s) <= forgetful && (nobodyAnswers || o.count(func(other *store) bool { return !other.excused && accomplice(other) }) > 0) {
+		if !s.excused && said(s) <= forgetful && (nobodyAnswers || slices.ContainsFunc(all, accomplice)) {
 			found[s] = true
 		}
 	}

@@ -96,6 +96,16 @@ func TestALeaderInDoubtNeedsTheSameProofOrAnOperatorsWord(t *testing.T) {
 	}
 }
 
+func TestRemovingOneSilentStoreDoesNotSpeakForAnother(t *testing.T) {
+	o, nodes := inNewEra(t), fourStoresAtThreeSites()
+	for left, want := range []bool{false, true} {
+		o.list(nodes[:3-left], 7)
+		if o.claimAll(o.spell("cc--"[:3-left])); o.inOffice() != want {
+			t.Errorf("with %d of two removed, it is in office: %t", left+1, !want)
+		}
+	}
+}
+
 func TestAStoreThatJoinsLaterRaisesNoDoubt(t *testing.T) {
 	o := inNewEra(t)
 	o.claimAll(o.spell("rrrr"))

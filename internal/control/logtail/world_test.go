@@ -73,6 +73,7 @@ type session struct {
 	judged   bool
 	asked    bool // the claim has been sent
 	claimed  bool
+	vouches  uint64
 	after    *api.TailPoint
 	wants    bool
 	state    *api.TailPoint
@@ -115,6 +116,8 @@ type world struct {
 	grown   bool           // stores have joined
 	named   map[uint64]int // by an entry's id: the directory has the first so many stores from there on
 	seen    map[string]int
+
+	neverDoubts bool // a small group's leader trusts its disk, which the seeds must notice
 }
 
 var errBroken = errors.New("the connection broke")
@@ -135,6 +138,10 @@ func newWorld(seed uint64) *world {
 		nodes = append(nodes, w.addStore())
 	}
 	w.real = w.found(nil, &Ledger{Required: true, Roster: rosterOf(nodes...)}, len(nodes))
+	for _, s := range w.stores { // as any store on a roster has been
+		_, err := s.disk.Append(&api.TailAppend{Leader: &api.TailPoint{Group: w.real.id, Term: 1}, Claim: s.disk.Standing()})
+		check(err)
+	}
 	w.groups = []*group{w.real}
 	w.backUp(w.real)
 	return w
@@ -232,7 +239,7 @@ func (w *world) lead(l *leader) {
 	}
 	ledger := w.ledgers[l.log[l.committed-1].id]
 	if l.office == nil {
-		l.office = newOffice(l.self, ledger, g.small)
+		l.office = newOffice(l.self, ledger, g.small && !w.neverDoubts)
 	}
 	var nodes []*api.Node
 	for _, s := range w.directory(g.ids(l.committed)) {
@@ -299,7 +306,9 @@ func (w *world) feed(l *leader, store *simStore) {
 			o.acked(name, s.acks[0])
 		} else {
 			s.claimed, s.after = true, o.resume(s.standing, l.holds)
-			o.claimed(name, s.after != nil)
+			if o.claimed(name, s.after != nil); l.self.Term == l.group.term {
+				s.vouches = s.standing.Life
+			}
 			if store.harmed && l.group == w.real && l.self.Term == l.group.term {
 				store.harmed, store.knows = false, len(o.stores)
 			}
@@ -327,7 +336,7 @@ func (w *world) feed(l *leader, store *simStore) {
 func (w *world) send(l *leader, name string, s *session) {
 	m := &api.TailAppend{Leader: l.self}
 	if l.office.inOffice() {
-		m.Committed = l.office.committed(l.committed)
+		m.Committed, m.Vouches = l.office.committed(l.committed), s.vouches
 	}
 	if l.office.keeps(name) {
 		if s.after.GetIndex() < l.compacted {

@@ -113,12 +113,7 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 	receipts := kept.receipts(members.Nodes)
 	jobs := archive.New(ctx, n, log, toStores, receipts)
 	auditor.jobs = jobs
-	members.MayRemoveStore = func(ctx context.Context, name string) error {
-		if err := tail.Doubt(); err != nil {
-			return connect.NewError(connect.CodeUnavailable, err)
-		}
-		return kept.mayRemove(ctx, name)
-	}
+	members.MayRemoveStore = kept.mayRemove
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept,
 		Logged:    func() *api.Directory { return m.registry.State().GetDirectory() },
 		LogsHours: true, Jobs: jobs, Secret: func() []byte { return m.registry.State().GetCaKey() }})

@@ -58,7 +58,8 @@ type life struct {
 	lastNow     int64
 	reached     *core.Position // the last entry that it has applied
 	waiting     []answer       // for the stores
-	clients     []func()       // tell them that the connection broke
+	reign       *reign
+	clients     []func() // tell them that the connection broke
 }
 
 func (m *member) openDisk() *disk.Disk {

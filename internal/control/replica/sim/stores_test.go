@@ -15,6 +15,9 @@ type stores struct {
 	leader    uint64 // the term that has claimed them
 	confirmed place
 	links     map[place]link
+
+	keepers  []*keeper // if there are any, they answer each for itself
+	trusting bool      // and a restarted one is believed, as in release 0.9
 }
 
 type place struct{ term, index uint64 }
@@ -46,11 +49,14 @@ func (s *stores) note(e *pb.Entry, termBefore uint64) bool {
 }
 
 // follows reports whether the log that ends at p has all that is confirmed.
-func (s *stores) follows(p place) bool {
-	for p.index > s.confirmed.index {
+func (s *stores) follows(p place) bool { return s.has(p, s.confirmed) }
+
+// has reports whether the log that ends at p has an entry.
+func (s *stores) has(p, entry place) bool {
+	for p.index > entry.index {
 		p = place{s.links[p].termBefore, p.index - 1}
 	}
-	return p == s.confirmed || s.confirmed.index == 0
+	return p == entry || entry.index == 0
 }
 
 func (l *life) place() place { return place{l.reached.GetTerm(), l.reached.GetIndex()} }
@@ -69,6 +75,9 @@ func (l *life) feed() {
 	s, sent := l.stores, l.place()
 	if _, term := l.core.Leader(); term == 0 || term != sent.term {
 		return
+	} else if s.keepers != nil {
+		l.feedKeepers(sent)
+		return
 	}
 	l.after(l.upTo(2*tick), func() {
 		if s.down || sent.term < s.leader || sent.term == s.leader && sent.index < s.confirmed.index {
@@ -77,14 +86,19 @@ func (l *life) feed() {
 			violate("%s leads term %d without entry %v, which is confirmed", l.name, sent.term, s.confirmed)
 		}
 		s.leader, s.confirmed = sent.term, sent
-		l.later(l.upTo(tick), func() {
-			l.waiting = slices.DeleteFunc(l.waiting, func(a answer) bool {
-				kept := a.after.term == sent.term && a.after.index <= sent.index
-				if kept {
-					a.give()
-				}
-				return kept
-			})
+		l.release(sent)
+	})
+}
+
+// release gives the answers that waited for an entry.
+func (l *life) release(sent place) {
+	l.later(l.upTo(tick), func() {
+		l.waiting = slices.DeleteFunc(l.waiting, func(a answer) bool {
+			kept := a.after.term == sent.term && a.after.index <= sent.index
+			if kept {
+				a.give()
+			}
+			return kept
 		})
 	})
 }
@@ -96,5 +110,10 @@ func (l *life) consult() {
 		return
 	}
 	t := &core.Testimony{Term: s.leader, Committed: &core.Position{Term: s.confirmed.term, Index: s.confirmed.index}}
-	l.later(l.upTo(time.Second), func() { l.core.Testify(lives, t) })
+	if s.keepers != nil {
+		t = s.testimonyOfKeepers()
+	}
+	if t != nil {
+		l.later(l.upTo(time.Second), func() { l.core.Testify(lives, t) })
+	}
 }
