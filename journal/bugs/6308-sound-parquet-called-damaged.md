@@ -6,6 +6,6 @@
 
 **Cause.** The footer was decoded into parquet-go's types, which demand fields that the format makes optional.
 
-**Fix.** Only the fields that tess uses are decoded, and a total of 0 gives way to the groups. That met a bug of parquet-go 0.28: to skip a field of type bool, its decoder takes a byte that belongs to the next. A small wrapper keeps it from that.
+**Fix.** Only the fields that tess uses are decoded, and a total of 0 gives way to the groups.
 
 **Test.** `rootfile.TestParquetMetadataNeedsNoValue`. The public files were not at hand, so a total of 0 is untried.

@@ -51,27 +51,6 @@ type (
 	}
 )
 
-type thriftReader = thrift.Reader // which has a method of its own name
-
-// skipsBools lets a decoder pass over a field of that type. Its value is in its header, and parquet-go 0.28 would take one more byte.
-type skipsBools struct {
-	thriftReader
-	inHeader bool
-}
-
-func (r *skipsBools) ReadField() (thrift.Field, error) {
-	f, err := r.thriftReader.ReadField()
-	r.inHeader = f.Type == thrift.TRUE || f.Type == thrift.FALSE
-	return f, err
-}
-
-func (r *skipsBools) ReadBool() (bool, error) {
-	if r.inHeader {
-		return false, nil
-	}
-	return r.thriftReader.ReadBool()
-}
-
 // parquetTrailer follows the footer, with its length and parquetMagic.
 const parquetTrailer = 8
 
@@ -84,7 +63,7 @@ func readFooter(r io.ReaderAt, size int64) (*footer, error) {
 	}
 	length := int64(binary.LittleEndian.Uint32(end))
 	f := &footer{start: size - parquetTrailer - length}
-	fields := &skipsBools{thriftReader: new(thrift.CompactProtocol).NewReader(bytes.NewReader(read(f.start, length)))}
+	fields := new(thrift.CompactProtocol).NewReader(bytes.NewReader(read(f.start, length)))
 	if err := thrift.NewDecoder(fields).Decode(f); err != nil {
 		return nil, fmt.Errorf("it is damaged: its Parquet footer: %w", err)
 	}

@@ -98,7 +98,7 @@ func rows(t *testing.T, name string) File {
 func TestFriendsAreComparedInEitherFormat(t *testing.T) {
 	var rd Reader
 	for name, want := range map[string]string{
-		"input": "<nil>", "low-bits": "<nil>", "within": "<nil>",
+		"input": "<nil>", "low-bits": "<nil>", "within": "<nil>", "split": "<nil>",
 		"short": "has 2999 entries", "swapped": "event differs", "swapped-of-other-name": "eventNumber differs", "missing": "event differs",
 	} {
 		for _, input := range []File{rows(t, "input"), skim(t, "numbered-tree"), skim(t, "numbered-fields")} {
@@ -135,6 +135,16 @@ func TestATreeOfBookkeepingMakesNoFriends(t *testing.T) {
 			if passes := err == nil; passes != (name == "sound") || passes && got != "scores" {
 				t.Errorf("%s, with the tree %q: %q, %v", name, tree, got, err)
 			}
+		}
+	}
+}
+
+// Bugs 8333 and 8337.
+func TestAFriendInLZ4IsComparedByItsOwnNumbers(t *testing.T) {
+	var rd Reader
+	for name, want := range map[string]string{"lz4": "<nil>", "lz4-sorted": "event differs"} {
+		if _, err := rd.Befriend(t.Context(), rows(t, "scattered"), rows(t, "scattered-"+name), "", ByName); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: got %v, want %q", name, err, want)
 		}
 	}
 }

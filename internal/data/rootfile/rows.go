@@ -72,11 +72,13 @@ func fileOfChunk(r io.ReaderAt, line []schemaElement, chunk columnChunk, rows in
 	}
 	schema := []format.SchemaElement{{Name: "schema"}}
 	for _, e := range line {
-		schema[len(schema)-1].NumChildren = new(int32(1))
-		schema = append(schema, format.SchemaElement{Name: e.Name, Type: e.Type, RepetitionType: &e.Repetition})
+		schema[len(schema)-1].NumChildren = thrift.New[int32](1)
+		schema = append(schema, format.SchemaElement{Name: e.Name, RepetitionType: thrift.New(e.Repetition)})
 	}
+	kind := *line[len(line)-1].Type
+	schema[len(schema)-1].Type = thrift.New(kind)
 	column := format.ColumnMetaData{
-		Type: *line[len(line)-1].Type, PathInSchema: namesOf(line), Codec: chunk.MetaData.Codec, NumValues: rows,
+		Type: kind, PathInSchema: namesOf(line), Codec: chunk.MetaData.Codec, NumValues: rows,
 		DataPageOffset: int64(len(parquetMagic)), TotalCompressedSize: int64(len(pages)),
 	}
 	described, err := thrift.Marshal(new(thrift.CompactProtocol), &format.FileMetaData{
