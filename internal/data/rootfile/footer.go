@@ -3,9 +3,11 @@ package rootfile
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -103,20 +105,36 @@ func (e MetadataError) Error() string { return fmt.Sprintf("it has the metadata 
 
 // total returns the key of a value that may be a total, unless a pattern names it.
 func (f *footer) total(patterns []string) (key string) {
-	isDigitOrBinary := func(r rune) bool {
-		return unicode.IsDigit(r) || r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r)
-	}
 	for _, m := range f.Metadata {
-		mayBeNumber := strings.ContainsFunc(m.Value, isDigitOrBinary)
-		if mayBeNumber && !describesColumns(m.Key) && !matchesAny(patterns, m.Key) && !matchesAny(patterns, AllMetadata) {
+		if hasUsersNumber(m.Key, m.Value) && !matchesAny(patterns, m.Key) && !matchesAny(patterns, AllMetadata) {
 			return m.Key
 		}
 	}
 	return ""
 }
 
-// describesColumns reports whether a key is one under which a library keeps the columns' types, or its own version.
+// hasUsersNumber reports whether a value may hold a number that its library has not put there by itself.
+func hasUsersNumber(key, value string) bool {
+	switch key {
+	case "pandas": // which has a frame's attrs beside its types
+		var frame struct{ Attributes json.RawMessage }
+		if json.Unmarshal([]byte(value), &frame) == nil {
+			value = string(frame.Attributes)
+		} else { // Python writes NaN, which is no JSON
+			_, value, _ = strings.Cut(value, `"attributes":`)
+		}
+	case "ak:parameters", "awkward_array_metadata": // in which only an array's parameters are numbers
+		value = jsonText.ReplaceAllString(value, "")
+	}
+	return !describesColumns(key) && strings.ContainsFunc(value, func(r rune) bool {
+		return unicode.IsDigit(r) || r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r)
+	})
+}
+
+var jsonText = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// describesColumns reports whether a key is one under which a library keeps only the columns' types, or its own version.
 func describesColumns(key string) bool {
 	return strings.HasPrefix(key, "org.apache.spark.") ||
-		slices.Contains([]string{"ARROW:schema", "pandas", "awkward_array_metadata", "ak:parameters", "parquet.avro.schema", "avro.schema", "iceberg.schema", "content_defined_chunking", "huggingface"}, key)
+		slices.Contains([]string{"ARROW:schema", "parquet.avro.schema", "avro.schema", "iceberg.schema", "content_defined_chunking", "huggingface"}, key)
 }

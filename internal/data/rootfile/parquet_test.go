@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -79,5 +80,28 @@ func TestParquetMetadataNeedsNoValue(t *testing.T) {
 	binary.LittleEndian.PutUint32(length, binary.LittleEndian.Uint32(length)-2)
 	if _, err := new(Reader).Befriend(t.Context(), fileOf(data), fileOf(data), "", ByOrigin); err != nil {
 		t.Error(err)
+	}
+}
+
+// Bug 8334.
+func TestATotalIsFoundAmongALibrarysOwnMetadata(t *testing.T) {
+	const frame = `{"index_columns": [{"kind": "range", "stop": 4000}], "columns": [{"name": "x1"}], %s"pandas_version": "3.0.6"}`
+	for _, c := range []struct {
+		key, value string
+		want       bool
+	}{
+		{"pandas", fmt.Sprintf(frame, ``), false},
+		{"pandas", fmt.Sprintf(frame, `"attributes": {}, `), false},
+		{"pandas", fmt.Sprintf(frame, `"attributes": {"sample": "ttbar"}, `), false},
+		{"pandas", fmt.Sprintf(frame, `"attributes": {"sumw": 12.5}, `), true},
+		{"pandas", fmt.Sprintf(frame, `"attributes": {"k": NaN, "sumw": 12.5}, `), true},
+		{"ak:parameters", `[{"optiontype_fields": ["x1"]}, {"RecordArray": {"__doc__": "\"pt\" > 20"}}]`, false},
+		{"ak:parameters", `[{"optiontype_fields": ["x1"]}, {"RecordArray": {"sumw": 12.5}}]`, true},
+		{"awkward_array_metadata", `{"x1": {"mask_type": null, "node_parameters": {}}}`, false},
+		{"awkward_array_metadata", `{"x1": {"mask_type": null, "node_parameters": {"sumw": 3}}}`, true},
+	} {
+		if hasUsersNumber(c.key, c.value) != c.want {
+			t.Errorf("%s = %s: want %v", c.key, c.value, c.want)
+		}
 	}
 }
