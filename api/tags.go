@@ -18,6 +18,8 @@ const (
 	MendedTag     = ownTag + "mended"
 	// RuledTag is on the pilots of release 0.9 and later. A task that one of 0.8 would run differently asks for it.
 	RuledTag = ownTag + "ruled"
+	// ComparedTag is on those of later releases than 0.9, and is asked for likewise.
+	ComparedTag = ownTag + "compared"
 	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"
 	// TraceTag is on those that trace their jobs. Python asks for it, since only a tracer sees which files a job misses or leaves.
@@ -35,7 +37,7 @@ const (
 
 // BuildTags are on every pilot of this build, whatever its machine.
 func BuildTags() []string {
-	return []string{EntriesTag, PacksTag, SafeguardsTag, NightsTag, MendedTag, RuledTag}
+	return []string{EntriesTag, PacksTag, SafeguardsTag, NightsTag, MendedTag, RuledTag, ComparedTag}
 }
 
 // IsBuildTag reports whether a tag is one of those.

@@ -10,4 +10,4 @@
 
 **Tests.** `entries.TestASampleIsTheSameWithSeeds` and `TestASampleOfNoEntryGivesNoEmptyRange`.
 
-**Cost.** Such a task needs at least as many seeds for each file as stretches, which are at most 8. A pilot of 0.9.0 fails it for want of seeds.
+**Cost.** Such a task gets at least as many seeds for each file as stretches, which are at most 8. It [waits for a pilot](8330-8331-8332-ranges-on-older-pilots.md) of a later release than 0.9.

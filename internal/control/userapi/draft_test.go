@@ -33,3 +33,28 @@ func TestAMergeOfMorePartsThanTheLogTakesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Bugs 8330, 8331 and 8332.
+func TestRangesWaitForPilotsThatCanRunThem(t *testing.T) {
+	seeded := []string{"smear", "{input}", "{first}", "{last}", "{seed}"}
+	for name, c := range map[string]struct {
+		spec  *api.TaskSpec
+		waits bool
+		seeds uint32
+	}{
+		"a seeded sample":   {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1, Command: seeded}}, true, 0},
+		"with few seeds":    {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1, Command: seeded, SeedsPerFile: 4}}, true, 8},
+		"with fixed ranges": {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1, Command: seeded, EntriesPerStep: 9}}, false, 0},
+		"only seeded":       {&api.TaskSpec{Program: &api.Program{Entries: "Events", Command: seeded, SeedsPerFile: 4}}, false, 4},
+		"only a sample":     {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1}}, false, 0},
+		"reused ranges":     {&api.TaskSpec{Reuse: true, Program: &api.Program{Entries: "Events"}}, true, 0},
+		"reused friends":    {&api.TaskSpec{Reuse: true, Program: &api.Program{}, Friends: []*api.SecondInput{{Name: "nn"}}}, true, 0},
+		"only reuse":        {&api.TaskSpec{Reuse: true, Program: &api.Program{}}, false, 0},
+	} {
+		c.spec.Needs = &api.Needs{}
+		(&draft{info: &queue.Info{Spec: c.spec}}).planRanges()
+		if waits := slices.Contains(c.spec.GetNeeds().GetTags(), api.ComparedTag); waits != c.waits || c.spec.GetProgram().GetSeedsPerFile() != c.seeds {
+			t.Errorf("%s: %v", name, c.spec)
+		}
+	}
+}

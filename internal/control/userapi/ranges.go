@@ -1,7 +1,10 @@
 package userapi
 
 import (
+	"slices"
+
 	"example.org/tess/api"
+	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/syntax/cmdline"
 )
 
@@ -10,6 +13,9 @@ func (t *draft) planRanges() {
 	spec := t.info.GetSpec()
 	program := spec.GetProgram()
 	program.StrictInputs = program.GetEntries() != "" || len(spec.GetFriends()) > 0
+	if program.GetStrictInputs() && spec.GetReuse() { // what a pilot of release 0.9 had counted twice or mispaired would outlast it
+		needCompared(spec)
+	}
 	if program.GetEntries() == "" {
 		return
 	}
@@ -18,4 +24,16 @@ func (t *draft) planRanges() {
 	seeded := cmdline.Uses(program.GetCommand(), "{"+api.SeedName+"}")
 	t.info.TakesRangeSeeds = t.seedsKey == 0 && seeded
 	program.CutsStretches = (fixed || seeded) && program.GetSample() > 0
+	if program.GetCutsStretches() && !fixed {
+		needCompared(spec)                 // a pilot of release 0.9 would not hold the ranges to the seeds
+		if program.GetSeedsPerFile() > 0 { // each stretch takes one
+			program.SeedsPerFile = max(program.GetSeedsPerFile(), split.SampleStretches(program.GetSample()))
+		}
+	}
+}
+
+func needCompared(spec *api.TaskSpec) {
+	if !slices.Contains(spec.GetNeeds().GetTags(), api.ComparedTag) {
+		spec.Needs.Tags = append(spec.Needs.Tags, api.ComparedTag)
+	}
 }
