@@ -106,8 +106,11 @@ func (e MetadataError) Error() string { return fmt.Sprintf("it has the metadata 
 // total returns the key of a value that may be a total, unless a pattern names it.
 func (f *footer) total(patterns []string) (key string) {
 	for _, m := range f.Metadata {
-		if hasUsersNumber(m.Key, m.Value) && !matchesAny(patterns, m.Key) && !matchesAny(patterns, AllMetadata) {
-			return m.Key
+		if key = m.Key; key == "pandas" { // to_parquet writes a frame's attrs under both, and one name is to allow them
+			key = "PANDAS_ATTRS"
+		}
+		if hasUsersNumber(m.Key, m.Value) && !matchesAny(patterns, key) && !matchesAny(patterns, AllMetadata) {
+			return key
 		}
 	}
 	return ""
