@@ -197,6 +197,7 @@ func TestAFriendThatDoesNotFitFailsByName(t *testing.T) {
 		s.Write(s.Work, "pairs", []byte(list))
 		s.fails(want, "submit --dataset tt --friend nn=of-tt --friend-list nn=pairs -- cat {input} {nn}")
 	}
+	s.Write(s.Work, "pairs", []byte("data/tt/ scores/tt/\n")) // the loop may have left one that cannot be read
 	s.fails("given twice for nn", "submit --dataset tt --friend nn=of-tt --friend-list nn=pairs --friend-list nn=more -- cat {input} {nn}")
 	s.fails("nn names both", "submit --dataset tt --each nn=1 --friend nn=of-tt -- cat {input} {nn}")
 	s.fails("does not use {nn}", "submit --dataset tt --friend nn=of-tt -- cat {input}")

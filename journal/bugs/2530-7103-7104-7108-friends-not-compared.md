@@ -29,3 +29,5 @@ Work with `--entries` or friends of release 0.9 is not reused. Four more modules
 **What it misses.** A program that reorders its scores, and takes the copied column from the input as it was. Friends in formats that tess cannot read, such as HDF5, pass by their origin.
 
 **Also ended.** A second `--friend-list` for one friend replaced the first in silence (8106). It is refused now, which `e2e.TestAFriendThatDoesNotFitFailsByName` shows.
+
+The test of 8106 at first failed one time in four, since it took whichever list a loop over a map had left. It now writes its own.
