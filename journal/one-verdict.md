@@ -46,3 +46,16 @@ A call of an executor has no smaller part. It is repeated up to five minutes and
 
 The copy needs user namespaces, so `map` refuses on a Mac, or where those are forbidden, until it is given `check=False`. Landlock could keep a copy from writing where there are no namespaces, and was not tried.
 A function that imports a package which only the jobs have is refused likewise. A map with `check=False` has no verdict, so a later task does not learn of a file that it missed.
+
+## What it costs
+
+From `map` to `result()`, on a grid of four slots on one machine, with the client of 0.9.0 and this one in turns. Each is the median of three. The machine's load was 90 to 150 on 32 cores, so only the ratios mean much.
+
+| Map | 0.9.0 | Now | Stored in 0.9.0 | Stored now |
+|---|---|---|---|---|
+| A histogram of 18,000 events | 2.9 s | 3.9 s | 98 kB | 5 kB |
+| The same in a warm pool | 0.87 s | 1.35 s | 125 kB | 4 kB |
+| A histogram of 12 million events, in 361 MB | 2.3 s | 2.4 s | 1.8 MB | 5 kB |
+| One range, at 5 s a call | 9.0 s, unchecked | 17.6 s | 124 kB | 4 kB |
+
+The cost is that of two or three calls and a few more commands, and does not grow with the data, but for one small record from each job. A map of thousands of jobs was not measured.

@@ -18,10 +18,12 @@ from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
 
 if TYPE_CHECKING:
     from tess.executor import Executor
+    from tess.loading import trust_results
     from tess.mapping import MapTask, Partial, map
     from tess.pool import Pool
 
 _LATE = {"Executor": "executor", "MapTask": "mapping", "Partial": "mapping", "map": "mapping", "Pool": "pool"}
+_LATE["trust_results"] = "loading"
 
 
 def __getattr__(name: str) -> object:
@@ -33,4 +35,4 @@ def __getattr__(name: str) -> object:
 
 __all__ = ["Chunk", "Concat", "Error", "Executor", "MapTask", "Max", "Min", "Options", "Partial", "Same", "Sum", "Task"]
 __all__ += ["TaskFailed", "Unavailable", "Unchecked", "UsageError", "get", "map", "merge", "plain", "steps", "submit"]
-__all__ += ["Pool", "tasks", "wait"]
+__all__ += ["Pool", "tasks", "trust_results", "wait"]

@@ -33,7 +33,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from tess import comparing, forks, generators, ledger, parcel, places, rereading, results, sending, witness
+from tess import comparing, forks, generators, ledger, loading, parcel, places, rereading, results, sending, witness
 from tess.command import Error, UsageError
 from tess.comparing import Flat, Probes
 from tess.sentfiles import SentFiles
@@ -196,6 +196,8 @@ class Caller:
                 except forks.Failed as error:
                     self._inputs.check()
                     return Verdict(unmade=f"in a copy of the session with no network, the function {error}")
+        except loading.NoData as error:
+            return Verdict(unmade=str(error))
         except Error as error:
             return Verdict(unmade=f"its inputs could not be read from here: {error}", is_unread=True)
         if verdict.wrong and (lost := self._files.lost(self._changed)):
@@ -208,7 +210,7 @@ class Caller:
         (runs, twice), doubt = self._apart(lambda: self._in_turn(witnesses, needed)), ""
         for seen, ours in zip(witnesses, runs, strict=False):
             theirs = Run(
-                comparing.flatten(results.Reader(zlib.decompress(seen.answer), self.classes).load()), seen.probes
+                comparing.flatten(results.from_job(zlib.decompress(seen.answer), self.classes).load()), seen.probes
             )
             if (differences := theirs.differences(ours)) and not ours.is_replayed:
                 doubt = (

@@ -18,7 +18,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tess import batches, checking, forks, generators, ledger, parcel, results
+from tess import batches, checking, forks, generators, ledger, loading, parcel, results
 from tess.command import Background, Error, Refusal, Unavailable, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.snapshots import Snapshot
@@ -93,7 +93,16 @@ class _Waiting(NamedTuple):
     def value(self, output: bytes, task: int, listed: dict[str, Any]) -> Any:
         """Return what the call returned, or raise what it raised."""
         job = f"{task}.{listed['job']}"
-        value, trace = (reader := results.Reader(output, self.classes)).load()
+        if isinstance(reader := results.from_job(output, self.classes), loading.Loader):
+            value, trace = reader.load_unchecked()
+            try:
+                reader.check()
+            except loading.NoData:
+                if not trace:
+                    raise
+                value = None  # its traceback tells of an exception that is not loaded
+        else:
+            value, trace = reader.load()
         lack = checking.lacking(evidence := reader.evidence(), ledger.unseen(evidence.lacks), self.variables)
         if trace and isinstance(value, Refusal):
             raise TaskFailed(f"job {job} is refused, since {value}", job)

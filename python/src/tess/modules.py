@@ -61,6 +61,10 @@ def is_own(name: str, file: object, folders: Sequence[str]) -> bool:
     return any(os.path.isdir(folder) and not _installed(folder) for folder in folders)
 
 
+sent: dict[str, set[CodeType]] = {}
+"""The own modules that this session has sent to jobs, each with the code of those of its functions that were mapped."""
+
+
 def own_imported() -> dict[str, ModuleType]:
     """Return the own modules that have been imported, each after those that it imports."""
     return {

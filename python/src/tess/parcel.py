@@ -14,6 +14,7 @@ from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from importlib.machinery import SourceFileLoader
 from importlib.util import MAGIC_NUMBER
 from pathlib import Path
+from types import FunctionType
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -145,6 +146,11 @@ def pickled(work: Work, send: list[str], repeatable: bool = False) -> tuple[send
         sent = sending.dumps(work, send, repeatable, work.setup is not None)
     except (pickle.PicklingError, TypeError) as error:
         raise UsageError(f"the function refers to something that cannot be sent: {error}") from error
+    for name in sent.plan.sources:
+        modules.sent.setdefault(name, set())
+    for fn in (work.fn, getattr(work.fn, "func", None), work.reduce):  # a lambda may be gone when its result comes
+        if isinstance(fn, FunctionType):
+            modules.sent.setdefault(fn.__module__, set()).add(fn.__code__)
     # Tracebacks quote the files that the functions came from.
     codes = (f.__code__ for f in list[Any](work) if hasattr(f, "__code__"))
     sources = {modules.file_of(code): linecache.getlines(code.co_filename) for code in codes}

@@ -12,7 +12,7 @@ from typing import Any
 
 import cloudpickle
 
-from tess import joins, kept, modules, reach, reducers
+from tess import joins, kept, loading, modules, reach, reducers
 from tess.classes import is_maker
 from tess.command import Refusal
 from tess.witness import Evidence
@@ -85,6 +85,20 @@ def dumps(value: object, evidence: Evidence | None = None) -> bytes:
     return file.getvalue()
 
 
+def _evidence(load: Callable[[], Any]) -> Evidence:
+    """Return what follows the value, once that is loaded."""
+    found = Evidence()
+    with suppress(EOFError):
+        for path, inode, names in json.loads(load()):  # the paths and patterns that jobs of 0.6 did not find
+            if names <= 0 and inode in (0, -1):
+                pattern = path if inode else glob.escape(path) + "/*" * (names == 0)
+                found.lacks.add((pattern, frozenset(), 0))
+            elif inode == -2:
+                found.gaps.add(f"a job caught this error: {path}")
+        found = Evidence.loads(load())
+    return found
+
+
 class Reader(pickle.Unpickler):
     """Left alone, cloudpickle would replace a known class's methods with copies that have the job's globals."""
 
@@ -95,17 +109,7 @@ class Reader(pickle.Unpickler):
         self._new: list[type] = []
 
     def evidence(self) -> Evidence:
-        """Return what follows the value, once that is loaded."""
-        found = Evidence()
-        with suppress(EOFError):
-            for path, inode, names in json.loads(self.load()):  # the paths and patterns that jobs of 0.6 did not find
-                if names <= 0 and inode in (0, -1):
-                    pattern = path if inode else glob.escape(path) + "/*" * (names == 0)
-                    found.lacks.add((pattern, frozenset(), 0))
-                elif inode == -2:
-                    found.gaps.add(f"a job caught this error: {path}")
-            found = Evidence.loads(self.load())
-        return found
+        return _evidence(self.load)
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
@@ -123,8 +127,20 @@ class Reader(pickle.Unpickler):
         return self._classes[name]
 
 
-def parts(file: Path, classes: dict[str, type], evidence: Evidence) -> list[joins.Part]:
+class _AsData(loading.Loader):
+    def evidence(self) -> Evidence:
+        return _evidence(self.load_unchecked)
+
+
+def from_job(data: bytes, classes: dict[str, type]) -> Reader | _AsData:
+    """Return the reader for a session. A job itself is on a borrowed machine, and reads with a Reader."""
+    return (Reader if loading.is_trusting() else _AsData)(data, classes)
+
+
+def parts(
+    file: Path, classes: dict[str, type], evidence: Evidence, opened: Callable[..., Any] = from_job
+) -> list[joins.Part]:
     """Return the one part in a map's output, or none, and add to the evidence."""
-    values, own = (reader := Reader(file.read_bytes(), classes)).load(), reader.evidence()
+    values, own = (reader := opened(file.read_bytes(), classes)).load(), reader.evidence()
     evidence.add(own)
     return [joins.Part(value, joins.as_in_0_8(value) if own.rule is None else own.rule) for value in values]

@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
+from tess import loading
 from tess.comparing import Probes
 from tess.ledger import Lack
 
@@ -98,7 +99,7 @@ class Evidence:
     @classmethod
     def loads(cls, data: bytes) -> "Evidence":
         """Only the session that sent a function can use its witnesses, so another release's are left out."""
-        stored = pickle.loads(data)
+        stored = loading.Loader(data, {}).load_unchecked()
         evidence = cls(**{name: stored[name] for name in stored.keys() & vars(cls()).keys()})
         evidence.witnesses = [Witness(**one) for one in stored["witnesses"] if one.keys() == set(Witness._fields)]
         for way, flaw in stored.get("flaws", {}).items():  # what the jobs of release 0.8 found to be no sum

@@ -178,7 +178,13 @@ def _reduce(output: Path, files: list[Path]) -> None:
         output.write_bytes(results.dumps([], evidence))
         return
     got = _set_up(_load())
-    _write(output, got, (p for file in files for p in results.parts(file, got.classes, evidence)), evidence, True)
+    _write(
+        output,
+        got,
+        (p for file in files for p in results.parts(file, got.classes, evidence, results.Reader)),
+        evidence,
+        True,
+    )
 
 
 class _Mapper:
