@@ -35,6 +35,7 @@ def attend(caller: checking.Caller, task: int, session: int) -> None:
             if (submitted := submitted or status["submitted_ms"]) != status["submitted_ms"]:
                 return  # a new grid has given out the number again
             if status.get("verdict", {}).get("state") in ("due", "lapsed"):
+                revive(status)
                 status = _give(task, status["verdict"]["retries"], caller)
             is_judged = status.get("verdict", {}).get("state") in ("passed", "refused", "waived")
             if status["state"] == "cancelled" or ((is_judged or status["state"] == "done") and not status["failed"]):
@@ -48,6 +49,13 @@ def attend(caller: checking.Caller, task: int, session: int) -> None:
         if (idle := time.monotonic() - active) > patience and not _exists(session):
             return
         time.sleep(min(idle / 4, _LONGEST_PAUSE))
+
+
+def revive(status: dict[str, Any]) -> None:
+    """Say that a verdict which has lapsed has a judge again, so that those who wait for it go on waiting."""
+    if (verdict := status.get("verdict", {})).get("state") == "lapsed":
+        with suppress(Error):  # it may have been retried meanwhile
+            run("judge", "--verdict=due", f"--retries={verdict['retries']}", str(status["task"]))
 
 
 def _exists(process: int) -> bool:

@@ -391,7 +391,9 @@ def map(
             raise
     _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, record, reduce)
     with suppress(Error):  # the map is submitted, whatever has become of the grid
-        _submitted[task.id] = task.status()["submitted_ms"]
+        _submitted[task.id] = (status := task.status())["submitted_ms"]
+        if is_checked:  # with key=, the task may be one whose judge has gone
+            judging.revive(status)
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery
     needs |= {"key": options["key"] + " reduce"} if "key" in options else {}
     joining = _Joining(record, reduce is None, cast(Needs, needs), is_known=True)
