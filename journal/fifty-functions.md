@@ -79,3 +79,8 @@ Only the first failed. Two losses are by design: a mean or a constant in `tess.S
 ## Size
 
 A search for names that are used once found nothing dead in the package. What would bring it under 5,500 lines is giving up settings that are now sent (`assigned.py`, `effects.py`, `settings.py`, `kept.py`: 680 lines), and more besides, so it was left.
+
+## After the verdict was stored
+
+The fifty had not been kept, so 53 functions of the same kinds were written by the model that made [that change](one-verdict.md): 39 maps with numpy, awkward, pandas and pyarrow, 11 with ROOT, and three calls of an executor.
+None was refused or warned of. 38 equalled a direct call, and the other 15, which draw numbers, answer by range or are calls, were only seen to pass. `hist`, scipy, scikit-learn, XGBoost, iminuit and notebooks were not at hand.
