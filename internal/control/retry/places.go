@@ -63,16 +63,17 @@ func (p *Past) Steer(u *spec.Job) {
 	}
 }
 
-// shunnedSites are those that come after every other: each that has barred the job, and one that has had all its tries but the last.
+// shunnedSites are those that come after every other: each that has barred the job, and one where it has failed twice and got no further.
 // A site that fails jobs at once always has free slots, and would otherwise use up the tries of a job that runs well elsewhere.
 func (p *Past) shunnedSites() (sites []spec.Place) {
-	tries := map[string]int{}
+	failedAfter := map[string]float64{} // the work that was saved at each site's last failure
 	for _, a := range p.Avoided() {
-		if CauseOf(a) == api.Cause_CAUSE_PROGRAM {
-			tries[a.GetSite()]++
+		shunned := CauseOf(a) == api.Cause_CAUSE_BARRED
+		if saved := a.GetUsage().GetSavedS(); CauseOf(a) == api.Cause_CAUSE_PROGRAM {
+			before, again := failedAfter[a.GetSite()]
+			shunned, failedAfter[a.GetSite()] = again && saved <= before, saved
 		}
-		whole := spec.WholeSite(a.GetSite())
-		if (CauseOf(a) == api.Cause_CAUSE_BARRED || tries[a.GetSite()] >= Tries-1) && !slices.Contains(sites, whole) {
+		if whole := spec.WholeSite(a.GetSite()); shunned && !slices.Contains(sites, whole) {
 			sites = append(sites, whole)
 		}
 	}
