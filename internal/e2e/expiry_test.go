@@ -36,6 +36,20 @@ func failAndMend(t *testing.T, takenOver bool) {
 	expires(source)
 }
 
+// Bug 8318.
+func TestACancelledJobDoesNotLetTheInputsOfFailedOnesExpire(t *testing.T) {
+	t.Parallel()
+	g, gate := gated(t)
+	source := g.Run("submit", "--count", "2", "--keep", "1s", "--after", startWaiting(t, g, gate, "go"), "--", "echo", "{job}")
+	reader := g.Run("submit", "--input-task", source, "--glob", "stdout", "--final-exit", "3", "--", "sh", "-c", "grep -q 0 {input} && exit 3; sleep 600")
+	g.Write(gate, "go", nil)
+	g.Eventually("a job fails", func() bool { return strings.Contains(g.Run("status", reader, "--json"), `"failed":1`) })
+	g.Run("cancel", reader)
+	later := g.Run("submit", "--keep", "3s", "--", "true")
+	g.Eventually("a later task expires", func() bool { _, said, _ := g.Try("status", later); return strings.Contains(said, "has expired") })
+	g.Run("retry", reader)
+}
+
 func TestAnExpiryIsAmongTheWarningsThatAClientOf06Shows(t *testing.T) {
 	t.Parallel()
 	g := startDepot(t, 0)

@@ -7,7 +7,7 @@
 **Cause.** Lists with one prefix shared a counter if all of that job's events allowed it. ROOT reads every file by the first one's branches.
 
 **Fix.** The branches follow from types and from what the input declares, never from values. The fields of a list of records share a counter. A plain list keeps the counter that its input tree declares, if the function returns that column too. Any other list has its own.
-A job with no events and a column of unknown type, such as `[]`, writes no columns, since `hadd` read the next file's integer 3 as the guessed float, 1.5e-323.
+A column of unknown type, such as `[]`, is written as floats, and the skim is [refused](5483-skim-files-differ.md) if another job has another type (8312).
 
 | Other rules | Why not |
 |---|---|
@@ -18,4 +18,4 @@ A job with no events and a column of unknown type, such as `[]`, writes no colum
 
 **What is left (8300).** The `hadd` of ROOT 6.38 exits 0 with an empty tree if its first two files, or with `-ff` its first, have a tree with no branches. It does so for ROOT's own such trees too. A file with no tree at all merges rightly in every order that was tried, but `--entries` refuses such a file, and RDataFrame then fails on the chain.
 
-**Tests.** `test_any_jobs_read_as_one_call_on_all_events`, `test_lists_keep_the_counter_of_their_input_if_that_is_returned`, `test_an_empty_job_guesses_no_type` and `test_a_skim_keeps_its_inputs_counters`.
+**Tests.** `test_any_jobs_read_as_one_call_on_all_events`, `test_lists_keep_the_counter_of_their_input_if_that_is_returned`, `test_a_guessed_type_is_refused_unless_the_other_files_have_it` and `test_a_skim_keeps_its_inputs_counters`.

@@ -33,7 +33,7 @@ class Totals:
 
 
 def as_a_job(fn, x):
-    keys.check(part := joins.split(fn(x), {__name__}), {})
+    keys.check(part := joins.split(fn(x), {__name__}, rows=lambda: len(x)), {})
     return part._replace(value=results.Reader(results.dumps(part.value), {}).load())
 
 
@@ -111,11 +111,13 @@ def test_a_tables_rows_keep_their_labels(make, seed):
     assert in_ranges(lambda some: Concat(make(some)), x, seed).equals(make(x))
 
 
-def test_a_selection_of_rows_is_joined_as_pandas_would():
+def test_a_selection_of_rows_has_a_label_for_each():
     def fn(x):
         return Concat((table := pd.DataFrame({"x": x}))[table.x % 3 > 0])
 
-    assert in_ranges(fn, np.arange(200), 1).x.tolist() == [x for x in range(200) if x % 3]
+    got = in_ranges(fn, np.arange(200), 1)
+    assert got.x.tolist() == [x for x in range(200) if x % 3]
+    assert got.index.is_unique  # bug 8314
 
 
 @pytest.mark.parametrize(
@@ -124,11 +126,23 @@ def test_a_selection_of_rows_is_joined_as_pandas_would():
         lambda x: ak.to_dataframe(ak.unflatten(np.repeat(x, 2), np.full(len(x), 2))),
         lambda x: ak.to_dataframe(ak.Array({"x": x})),
         lambda x: pd.DataFrame({"x": [[one, one] for one in x]}).explode("x"),
+        lambda x: pd.DataFrame({"x": x}, index=x % 100 + 5000),  # event numbers, in two files
     ],
 )
 def test_labels_that_start_again_in_each_range_are_refused(make):
     with pytest.raises(Refusal, match="reset_index"):
         in_ranges(lambda x: Concat(make(x)), np.arange(200), 1)
+
+
+def test_an_event_of_a_rare_selection_is_not_mixed_with_another():
+    index = [pd.MultiIndex.from_tuples([(3, jet)], names=["entry", "subentry"]) for jet in (0, 1)]
+    with pytest.raises(Refusal, match="reset_index"):
+        joins.reduced([joins.split(Concat(pd.Series([1.5], one)), ()) for one in index], None)
+
+
+def test_a_key_whose_class_a_call_has_made_is_refused():
+    with pytest.raises(Refusal, match="outside the function"):
+        as_a_job(lambda x: {enum.Enum("Local", "A").A: Sum(1)}, [1])
 
 
 class Flow(dict):
@@ -143,6 +157,11 @@ def test_an_attribute_is_not_taken_from_the_first_range_alone():
     assert in_ranges(lambda x: fn(x, type), np.arange(200), 1) == {"all": 200}
     with pytest.raises(Refusal, match="attribute seen differs"):
         in_ranges(lambda x: fn(x, len), np.arange(200), 1)
+    for kind in (Flow, collections.UserDict):
+        (late := kind(n=Sum(2))).seen = 1
+        assert joins.reduced([joins.split(kind(n=Sum(n)), ()) for n in (1, 2)], None).value == {"n": 3}
+        with pytest.raises(Refusal, match="attribute seen differs"):
+            joins.reduced([joins.split(one, ()) for one in (kind(n=Sum(1)), late)], None)
 
 
 def test_a_chunk_of_calls_has_its_arguments_as_they_were_yielded():

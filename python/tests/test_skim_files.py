@@ -1,5 +1,6 @@
 """A skim's files have what the function returned, for ROOT, uproot and pyarrow, and after hadd too."""
 
+import io
 import itertools
 import json
 import shutil
@@ -12,7 +13,7 @@ import pytest
 import uproot
 from test_skims import rows, written
 
-from tess import parquet, parquetwriter, rootwriter, skims
+from tess import parquet, parquetwriter, rootwriter, schemas, skims
 from tess.command import Refusal
 
 pa, pq = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
@@ -114,15 +115,30 @@ def test_lists_keep_the_counter_of_their_input_if_that_is_returned(tmp_path):
         written(tmp_path, "s.root", events | {"eta": pt[pt > 70]}, counters=lambda: declared)
 
 
-@needs_root
-def test_an_empty_job_guesses_no_type(tmp_path):
-    for job, values in enumerate([[], [3, 4]]):
-        (tmp_path / str(job)).mkdir()
-        with (tmp_path / "part").open("wb") as file:
-            skims.spool(file, dict, skims.split({"n": values}, 1, "s.root")[0])
-        skims.write(tmp_path / str(job) / "s.root", [tmp_path / "part"], "Events")
-    subprocess.run(["hadd", "all.root", "0/s.root", "1/s.root"], cwd=tmp_path, check=True)
-    assert uproot.open(tmp_path / "all.root")["Events"]["n"].array().tolist() == [3, 4]
+def test_a_guessed_type_is_refused_unless_the_other_files_have_it():
+    def shapes(answer):
+        return frozenset([skims.spool(io.BytesIO(), dict, skims.split(answer, 1, "s.root")[0])])
+
+    for guessed, floats, integers in (([], [3.5], [3]), ([[]], [[3.5]], [[3]])):
+        assert not schemas.difference("s.root", {shapes({"n": guessed}): "0", shapes({"n": floats}): "1"})
+        assert "float64 in job 0" in schemas.difference(
+            "s.root", {shapes({"n": guessed}): "0", shapes({"n": integers}): "1"}
+        )
+
+
+def test_an_empty_job_has_its_columns_though_one_is_a_python_list(tmp_path):
+    assert written(tmp_path, "s.root", {"event": np.zeros(0, "i8"), "w": []}).fields == ["event", "w"]
+
+
+def test_parquet_keeps_missing_times_and_records(tmp_path):
+    jets = ak.zip({"pt": [[1.5], []], "hits": [[[1]], []]}, depth_limit=2)
+    at = np.array(["2024-05-01", "NaT"], "M8[D]")
+    answer = {"lead": ak.firsts(jets[jets.pt > 90]), "day": at, "at": at.astype("M8[us]")}
+    answer |= {"hits": answer["lead"].hits, "text": ak.Array(["a", None])[[1, 1]]}
+    with (tmp_path / "part").open("wb") as file:
+        skims.spool(file, dict, skims.split(answer, 1, "s.parquet")[0])
+    skims.write(tmp_path / "s.parquet", [tmp_path / "part"], "")
+    assert [column.null_count for column in pq.read_table(tmp_path / "s.parquet").columns] == [2, 1, 1, 2, 2]
 
 
 @needs_root

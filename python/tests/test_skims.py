@@ -324,6 +324,16 @@ def test_parquet_files_may_differ_in_what_is_missing():
     )
 
 
+@both
+def test_a_skim_of_an_empty_file_has_its_columns(grid, tmp_path, name):
+    first = tess.map(lambda events: events[events.number > 50_000][["number"]], "table", write=name, files_per_job=1)
+    again = tess.map(lambda events: events, input_task=first, write=name, files_per_job=1)
+    again.result()
+    paths = [tmp_path / str(job["job"]) / name for job in again.get(tmp_path)["jobs"]]
+    columns = [pq.read_schema(p).names if name == "skim.parquet" else uproot.open(p)["Events"].keys() for p in paths]
+    assert columns == [["number"]] * 3
+
+
 def test_usage():
     for options in ({"write": "a/b.root"}, {"write": "skim.csv"}, {"write": "s.root", "reduce": max}):
         with pytest.raises(tess.UsageError, match="write"):

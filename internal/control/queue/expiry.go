@@ -38,7 +38,7 @@ func DueExpiries(r pebble.Reader, limit int) (tasks []uint64, running bool, err 
 	return tasks, running, err
 }
 
-// SourcesOfFailures returns the tasks whose outputs a retry of some task above an id would read, unless that was cancelled.
+// SourcesOfFailures returns the tasks whose outputs a retry of some task above an id would read, unless that was cancelled with no job failed.
 // One that has not ended counts too, since it may fail before the caller acts.
 func SourcesOfFailures(r pebble.Reader, above uint64) (map[uint64]bool, error) {
 	sources, statuses := map[uint64]bool{}, NewStatuses(r)
@@ -48,7 +48,8 @@ func SourcesOfFailures(r pebble.Reader, above uint64) (map[uint64]bool, error) {
 			return id > above, nil
 		}
 		s, err := statuses.Of(id, p)
-		if err != nil || s.GetState() == Done || s.GetState() == Cancelled {
+		givenUp := s.GetState() == Cancelled && s.GetFailed() == 0
+		if err != nil || s.GetState() == Done || givenUp {
 			return true, err
 		}
 		v, err := Read(r, id)

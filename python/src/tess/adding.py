@@ -126,8 +126,8 @@ def _wide(value: Any) -> Any:
 def check_attributes(a: Any, b: Any, where: str, own: Container[object]) -> None:
     """A join keeps the first range's attributes, so the others' must be the same. It takes care of those in `own`."""
     x, y = ({name: item for name, item in getattr(one, "__dict__", {}).items() if name not in own} for one in (a, b))
-    for name in sorted(x.keys() & y.keys()):
-        if comparing.differing(comparing.flatten(x[name]), comparing.flatten(y[name]), tolerance=0):
+    for name in sorted(x.keys() | y.keys()):
+        if comparing.differing(comparing.flatten(x.get(name)), comparing.flatten(y.get(name)), tolerance=0):
             refuse(where, f"whose attribute {name} differs between ranges: return that beside it, in a dictionary")
 
 

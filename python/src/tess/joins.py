@@ -15,12 +15,13 @@ from collections.abc import Callable, Container, Iterable, Mapping, MutableMappi
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeAlias
 
-from tess import adding, comparing, rootsums
+from tess import adding, comparing, rootsums, tables
 from tess.adding import is_array, is_by_key, refuse
 from tess.command import Refusal
 
 Rule: TypeAlias = "str | list[Rule]"
-_INDEX_EDIT = "index it by event number, or use reset_index(); ak.to_dataframe's entry starts again in each range"
+_ROWS = "Rows"  # Concat, of a table whose labels may be no more than places in its range: see tables.py
+_END_TO_END = "Concat", _ROWS
 
 
 @dataclass(frozen=True)
@@ -96,10 +97,13 @@ def _bare(value: Any, where: str) -> Refusal:
     )
 
 
-def split(answer: Any, own: Container[str], where: str = "", rule: str = "") -> Part:
-    """Refuse what does not say how it is joined. `own` has the modules whose classes may say so with a +."""
+def split(answer: Any, own: Container[str], where: str = "", rule: str = "", rows: Callable[[], int] = int) -> Part:
+    """Refuse what does not say how it is joined. `own` has the modules whose classes may say so with a +.
+
+    `rows` gives the length of the longest column of the range, with its lists laid end to end.
+    """
     if isinstance(answer, Declared):
-        return split(rootsums.settled(answer.value), own, where, type(answer).__name__)
+        return split(rootsums.settled(answer.value), own, where, type(answer).__name__, rows)
     if answer is None or rule == "Same":
         return Part(answer, rule)
     if is_by_key(answer):
@@ -108,15 +112,15 @@ def split(answer: Any, own: Container[str], where: str = "", rule: str = "") -> 
             return Part(answer, rule)
         value, rules = _like(answer), []
         for key, item in answer.items():
-            value[key], inner = split(item, own, _inner(where, key), rule)
+            value[key], inner = split(item, own, _inner(where, key), rule, rows)
             rules.append(inner)
         return Part(value, rules)
     if not rule and not _joins_itself(answer, own):
         raise _bare(answer, where)
     if rule == "Concat" and not (isinstance(answer, list | tuple) or (is_array(answer) and answer.ndim)):
         refuse(where, f"a {type(answer).__name__}: tess.Concat takes a list, an array or a table")
-    if rule == "Concat" and adding.package(answer) == "pandas" and _has_vague_groups(answer):
-        refuse(where, "a table whose index has no name and repeats: name it, or use reset_index(drop=True)")
+    if rule == "Concat" and tables.is_table(answer):
+        return Part(answer, _ROWS if tables.may_have_places(answer, where, rows) else rule)
     if rule in ("Max", "Min") and isinstance(answer, list | tuple | set):
         refuse(where, f"a {type(answer).__name__}: tess.{rule} takes a number, or an array of a fixed shape")
     if rule in ("Sum", ""):
@@ -143,8 +147,8 @@ def join(a: Part, b: Part, where: str = "", whole: Any = None) -> Part:
         return b if a.value is None else a
     whole = b.value if whole is None else whole
     if is_by_key(a.value) and is_by_key(b.value) and "Same" not in (a.rule, b.rule):
-        if isinstance(a.value, dict):
-            adding.check_attributes(a.value, b.value, where, a.value)
+        if isinstance(a.value, dict | collections.UserDict):
+            adding.check_attributes(a.value, b.value, where, collections.ChainMap(a.value, b.value, {"data": 0}))
         value, rules = _like(a.value), dict(zip(a.value, _rules(a), strict=True))
         for (key, item), rule in zip(b.value.items(), _rules(b), strict=True):
             key = next(filter(is_nan, value), key) if is_nan(key) else key
@@ -152,6 +156,8 @@ def join(a: Part, b: Part, where: str = "", whole: Any = None) -> Part:
                 item, rule = join(Part(value[key], rules[key]), Part(item, rule), _inner(where, key), whole)
             value[key], rules[key] = item, rule
         return Part(value, a.rule if a.rule == b.rule == "Sum" else [rules[key] for key in value])
+    if a.rule in _END_TO_END and b.rule in _END_TO_END:
+        return _concatenated(a, b, where)
     if a.rule != b.rule or is_by_key(a.value) != is_by_key(b.value):
         refuse(where, "which is of one kind in one range and of another in the next: declare it alike in each")
     if a.rule == "Same":
@@ -160,8 +166,6 @@ def join(a: Part, b: Part, where: str = "", whole: Any = None) -> Part:
         return a
     if a.rule == "Sum":
         return Part(adding.add(a.value, b.value, where, whole), a.rule)
-    if a.rule == "Concat":
-        return Part(_concatenated(a.value, b.value, where), a.rule)
     return Part(adding.extreme(a.value, b.value, where, largest=a.rule == "Max"), a.rule)
 
 
@@ -172,38 +176,21 @@ def reduced(parts: Iterable[Part], reduce: Callable[[Any, Any], Any] | None) -> 
     return next((functools.reduce(both, rest, first) for first in rest), None)
 
 
-def _is_labelled(table: Any) -> bool:
-    """Tell an index that says what a row is. If it repeats, it may have started again, as awkward's entry does."""
-    return table.index.nlevels > 1 or table.index.name is not None
+def _concatenated(a: Part, b: Part, where: str) -> Part:
+    if not len(a.value) or not len(b.value):  # an empty one may be of any kind
+        return a if len(a.value) or (is_array(a.value) and not len(b.value)) else b
+    if tables.is_table(a.value) and tables.is_table(b.value):
+        are_places = a.rule == b.rule == _ROWS
+        return Part(tables.join(a.value, b.value, where, are_places), _ROWS if are_places else "Concat")
+    return Part(_end_to_end(a.value, b.value, where), "Concat")
 
 
-def _is_numbered(table: Any) -> bool:
-    """Tell the index that pandas gives a new table. Any other is the function's own, and is kept."""
-    index = table.index
-    return type(index).__name__ == "RangeIndex" and (index.start, index.step) == (0, 1) and not _is_labelled(table)
-
-
-def _has_vague_groups(table: Any) -> bool:
-    """Tell rows that are grouped by numbers which may be events' own, or their places in a range."""
-    return (
-        hasattr(table, "axes") and table.index.dtype.kind in "iu" and not (_is_labelled(table) or table.index.is_unique)
-    )
-
-
-def _concatenated(a: Any, b: Any, where: str) -> Any:
-    if not len(a) or not len(b):  # an empty one may be of any kind
-        return a if len(a) or (is_array(a) and not len(b)) else b
+def _end_to_end(a: Any, b: Any, where: str) -> Any:
     if not is_array(a) and type(a) is type(b):
         return a + b
     np, packages = sys.modules["numpy"], {adding.package(a), adding.package(b)}
     if packages == {"numpy"}:
         return (np.ma if np.ma.isMaskedArray(a) or np.ma.isMaskedArray(b) else np).concatenate([a, b])
-    if packages == {"pandas"}:
-        if list(map(set, a.axes[1:])) != list(map(set, b.axes[1:])):  # pandas would fill the gaps with NaN
-            refuse(where, "a table whose columns differ between ranges: give each the same, as with reindex(columns=)")
-        if _is_labelled(a) and b.index.isin(a.index).any():
-            refuse(where, f"a table with the same {a.index.names} in two ranges: {_INDEX_EDIT}")
-        return sys.modules["pandas"].concat([a, b], ignore_index=_is_numbered(a) and _is_numbered(b))
     if "awkward" not in packages:
         refuse(where, f"a {type(a).__name__} in one range and a {type(b).__name__} in another: return one kind")
     return sys.modules["awkward"].concatenate([a, b])

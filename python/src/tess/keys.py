@@ -4,6 +4,7 @@ Each range's answer is a copy, so a key or a set's member is joined only if it e
 """
 
 import io
+import itertools
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -11,6 +12,10 @@ from tess import joins, results
 from tess.command import Refusal
 
 _PLAIN = {str, int, float, bytes, bool, type(None)}
+
+
+def _is_plain(key: Any) -> bool:
+    return type(key) in _PLAIN or (type(key) is tuple and all(type(item) in (str, int) for item in key))
 
 
 class _Finder(results.Writer):
@@ -25,14 +30,16 @@ class _Finder(results.Writer):
         kind = type(value)
         if issubclass(kind, dict | set | frozenset) and id(value) not in self._seen:
             self._seen[id(value)] = value
-            self.keys += [key for key in value if type(key) not in _PLAIN]
+            self.keys += itertools.filterfalse(_is_plain, value)
+            if not issubclass(kind, dict):
+                return 0  # it has nothing but keys
         is_code = issubclass(kind, type | FunctionType | ModuleType)
         return 0 if is_code or kind.__module__ == "numpy" else None  # which spares pickling them
 
 
 def _gather(part: joins.Part, finder: _Finder) -> None:
     if isinstance(part.rule, list):
-        finder.keys += [key for key in part.value if type(key) not in _PLAIN]
+        finder.keys += itertools.filterfalse(_is_plain, part.value)
         for item, rule in zip(part.value.values(), part.rule, strict=True):
             _gather(joins.Part(item, rule), finder)
     elif part.rule in ("Sum", ""):
@@ -40,13 +47,16 @@ def _gather(part: joins.Part, finder: _Finder) -> None:
 
 
 def check(part: joins.Part, classes: dict[str, type]) -> None:
+    """`classes` has those that were sent. One that a call has made is another in each range."""
     _gather(part, finder := _Finder())
     if not finder.keys:
         return
     data = results.dumps(finder.keys)
-    for key, one, other in zip(finder.keys, *(results.Reader(data, classes).load() for _ in range(2)), strict=True):
+    for key, one, other in zip(
+        finder.keys, *(results.Reader(data, dict(classes)).load() for _ in range(2)), strict=True
+    ):
         if other not in {one} and not joins.is_nan(key):
             raise Refusal(
                 f"the result has {key!r:.200} as a key or in a set, and two ranges' copies of it would not be equal: "
-                "use its name, or give its class __eq__ and __hash__"
+                "use its name, or a class with __eq__ and __hash__ that is defined outside the function"
             )

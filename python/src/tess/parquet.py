@@ -129,12 +129,14 @@ class Table:
         chosen = self._select(filter_name)
         # A column of one repeated value is stored in no room at all, and is still decoded.
         stored = sum(max((c := g.column(i)).total_compressed_size, c.num_values) for g in self._groups for i in chosen)
-        return float(match[1]) * _UNITS[match[2] or ""] * float(self._ends[-1] / max(stored, 1))
+        return float(match[1]) * _UNITS[match[2] or ""] * max(self._ends, default=0) / max(int(stored), 1)
 
     def arrays(self, entry_start: int, entry_stop: int, filter_name: Sequence[str] = "*") -> Any:
         import pyarrow as pa
 
         chosen, group = self._select(filter_name), self._group_of(entry_start)
+        if entry_start == entry_stop and group == len(self._groups):
+            return from_arrow(self._parquet.reader.read_row_groups([], chosen, use_threads=False))
         if chosen != self._chosen or not 0 <= self._at <= entry_start or self._group_of(self._at) < group:
             self._at, self._chosen, self._left = (0, *self._ends)[group], chosen, None
             self._batches = self._decode(group, max(entry_stop - entry_start, 1 << 14))

@@ -2,11 +2,13 @@
 
 import functools
 import itertools
+import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import awkward as ak
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -61,13 +63,29 @@ def _arrow(events: Any) -> Any:
         raise Refusal(f"Parquet cannot hold a column ({error}): convert it to plain numbers") from None
 
 
+def _padded(layout: Any) -> Any:
+    """Return an option's content with at least one value, which stands in the place of those that are missing."""
+    if len(layout) or layout.is_unknown:
+        return layout
+    if layout.is_record:
+        return layout.copy(contents=list(map(_padded, layout.contents)), length=1)
+    if layout.is_option:
+        return ak.contents.IndexedOptionArray(ak.index.Index64(np.full(1, -1)), _padded(layout.content))
+    if layout.is_list:
+        return layout.to_ListOffsetArray64().copy(offsets=ak.index.Index64(np.zeros(2, np.int64)))
+    return layout.copy(data=np.zeros(1, layout.dtype))
+
+
+def _mended(layout: Any, continuation: Callable[[], Any], **_rest: Any) -> Any:
+    """Return the same values, in a form that awkward hands to Arrow rightly."""
+    if layout.is_numpy and layout.dtype == "M8[D]":  # it would take days of 64 bits for Arrow's of 32
+        return layout.copy(data=layout.data.astype("M8[s]"))
+    if layout.is_option and layout.is_indexed and not len(layout.content):
+        return (layout := continuation()).copy(content=_padded(layout.content))
+    return None
+
+
 def _table(events: Any, schema: Any) -> Any:
-    """awkward would hand its days of 64 bits to Arrow's of 32 as they are, so they go by way of seconds."""
-
-    def in_seconds(layout: Any, **_rest: Any) -> Any:
-        is_days = layout.is_numpy and layout.dtype == "M8[D]"
-        return layout.copy(data=layout.data.astype("M8[s]")) if is_days else None
-
-    has_days = "datetime64[D]" in str(events.type)
-    table = _arrow(ak.transform(in_seconds, events) if has_days else events)
+    may_need_mending = re.search(r"datetime64\[D\]|\?|option\[", str(events.type))
+    table = _arrow(ak.transform(_mended, events) if may_need_mending else events)
     return table if table.schema == schema else table.cast(schema)

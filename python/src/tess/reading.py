@@ -44,6 +44,7 @@ class Events:
         self._own = Reader(share(""), shelf)
         self._friends = {name: Reader(share(name), shelf) for name in reading.friends}
         self._present: dict[str, Reader] = {}
+        self._tree = reading.tree
 
     def chunks(self, url: str, friends: Mapping[str, tuple[str, str]], first: int, last: int) -> Iterator[Any]:
         """Yield exactly the entries from first up to last, or fail. `friends` has the URL and the tree of each."""
@@ -53,6 +54,14 @@ class Events:
         for events in self._own.chunks(url, first, last):
             yield self._joined(events, first)
             first += len(events)
+
+    def none(self, url: str, friends: Mapping[str, tuple[str, str]]) -> Any:
+        """Return the columns of a file that has no entries."""
+        self._present = {name: self._friends[name] for name in friends}
+        for name, reader in self._present.items():
+            reader.turn_to(*friends[name])
+        self._own.turn_to(url, self._tree)
+        return self.read(0, 0)
 
     def read(self, first: int, last: int) -> Any:
         return self._joined(self._own.read(first, last), first)

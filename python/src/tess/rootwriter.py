@@ -27,6 +27,8 @@ def _branches(layout: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
     for field in layout.fields:
         if (column := layout[field]).fields:
             yield from _branches(column, f"{prefix}{field}_")
+        elif column.is_unknown:
+            yield prefix + field, column.to_NumpyArray(np.float64)
         elif column.is_list and column.content.is_unknown:
             yield prefix + field, column.copy(content=column.content.to_NumpyArray(np.float64))
         else:

@@ -143,6 +143,10 @@ def _packed(layout: Any, is_root: bool) -> Any:
         lists = layout.to_ListOffsetArray64(True)
         items = _packed(lists.content[: lists.offsets[-1]], is_root)
         return contents.ListOffsetArray(lists.offsets, items, parameters=kept)
+    if layout.is_numpy and layout.dtype.kind in "Mm" and not is_root and np.isnat(layout.data).any():
+        if layout.data.ndim > 1:
+            return _packed(layout.to_RegularArray(), is_root)
+        return _packed(contents.ByteMaskedArray(ak.index.Index8(np.isnat(layout.data)), layout, False), is_root)
     if layout.is_numpy:
         if layout.dtype.kind == "M":
             from tess.parquet import ZONE
@@ -242,12 +246,6 @@ def _heads(parts: Sequence[Path]) -> Iterator[tuple[_Head, IO[bytes]]]:
                 file.seek(end)
 
 
-def _is_vague(kind: Any) -> bool:
-    """Tell a type with a part that is unknown, as that of an empty Python list is."""
-    inner = kind.contents if hasattr(kind, "contents") else [kind.content] if hasattr(kind, "content") else None
-    return type(kind).__name__ == "UnknownType" if inner is None else any(map(_is_vague, inner))
-
-
 def common_type(shapes: Collection[Shape]) -> Any:
     """Return no events, of a type that holds those of all ranges. An empty range's counts only if all are empty."""
     import awkward as ak
@@ -255,9 +253,6 @@ def common_type(shapes: Collection[Shape]) -> Any:
     filled = [*dict.fromkeys(form for form, has_any, _ in shapes if has_any)]
     forms = filled or sorted(form for form, _, _ in shapes)[:1]
     kinds = [ak.Array(ak.forms.from_json(form).length_zero_array()) for form in forms]
-    is_guess = not filled and any(_is_vague(kind.type.content) for kind in kinds)
-    if is_guess:  # which hadd would take for the other files' type too
-        return None
     common = {field: kinds[0][field] for field in kinds[0].fields} if kinds else {}
     for kind in kinds[1:]:
         if odd := ", ".join(sorted(common.keys() ^ kind.fields)):
@@ -271,7 +266,8 @@ def common_type(shapes: Collection[Shape]) -> Any:
 
 
 def common_counters(shapes: Collection[Shape]) -> dict[str, str]:
-    return dict(frozenset.intersection(*(counters for _, _, counters in shapes))) if shapes else {}
+    declared = [counters for _, has_any, counters in shapes if has_any] or [counters for _, _, counters in shapes]
+    return dict(frozenset.intersection(*declared)) if declared else {}
 
 
 def _joined(key: str, pieces: list[Any]) -> Any:

@@ -159,9 +159,9 @@ def _write(
     output: Path, got: receiving.Received, parts: Iterable[joins.Part], evidence: Evidence, is_joining: bool = False
 ) -> None:
     """The judge fetches every job's record, so that is apart from the result, which may be large."""
-    joined = joins.reduced(parts, got.value.reduce)
-    if joined:
-        keys.check(joined, got.classes)
+    sent = dict(got.classes)  # before those that the calls make
+    if joined := joins.reduced(parts, got.value.reduce):
+        keys.check(joined, sent)
     evidence.add(_noted(got))
     evidence.rule = joined and joined.rule
     if output.name == parcel.RESULT and got.value.check and got.value.reading and not is_joining:
@@ -223,10 +223,20 @@ class _Mapper:
         if shape := skims.spool(file, self._reader.counters, events):
             evidence.shapes.add(shape)
 
+    def _spool_columns(self, url: str, friends: dict[str, tuple[str, str]]) -> None:
+        """Give a skim of an empty file its columns, if the function can do with no events. hadd needs them."""
+        kept: list[Any] = []
+        with suppress(Exception):  # the user's, or from a file with no columns
+            self._part(self._reader.none(url, friends), 0, kept.append)
+        if kept and kept[0] is not None and not len(kept[0]):
+            self._keep(kept[0])
+
     def _answers(self, url: str, first: int, last: int, evidence: Evidence) -> Iterator[joins.Part]:
         friends = {name: (self._step.inputs[name], tree) for name, tree in self._trees.items()}
         if last == 0 and hasattr(self._work.fn, parcel.READS):
             yield self._guard.call(lambda: self._part((), 0))
+        elif last == 0 and self._work.writes:
+            self._spool_columns(url, friends)
         for events in self._reader.chunks(url, friends, first, last):
             evidence.columns |= self._reader.found()
             evidence.optional.update(self._optional)
