@@ -46,5 +46,6 @@ def join(a: Any, b: Any, where: str, are_places: bool) -> Any:
         refuse(where, "a table whose columns differ between ranges: give each the same, as with reindex(columns=)")
     is_anew = _is_numbered(a.index) or _is_numbered(b.index) or _repeats(a.index, b.index)
     if is_anew and not are_places:
-        refuse(where, "a table whose labels repeat or start again between ranges: use reset_index()")
+        labels = ", ".join(map(str, filter(None, a.index.names))) or "labels"
+        refuse(where, f"a table with the same {labels} in two ranges: use reset_index()")
     return sys.modules["pandas"].concat([a, b], ignore_index=is_anew)
