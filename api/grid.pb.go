@@ -278,6 +278,7 @@ func (x *Act) GetWhat() string {
 
 type NoteBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyId         *uint32                `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3,oneof" json:"key_id,omitempty"` // the newest signing key before the download began, which the backup therefore has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +311,13 @@ func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
 func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
 	return file_api_grid_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NoteBackupRequest) GetKeyId() uint32 {
+	if x != nil && x.KeyId != nil {
+		return *x.KeyId
+	}
+	return 0
 }
 
 type NoteBackupResponse struct {
@@ -3787,8 +3795,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x19\n" +
 	"\btoken_id\x18\x04 \x01(\tR\atokenId\x12\x12\n" +
-	"\x04what\x18\x05 \x01(\tR\x04what\"\x13\n" +
-	"\x11NoteBackupRequest\"\x14\n" +
+	"\x04what\x18\x05 \x01(\tR\x04what\":\n" +
+	"\x11NoteBackupRequest\x12\x1a\n" +
+	"\x06key_id\x18\x01 \x01(\rH\x00R\x05keyId\x88\x01\x01B\t\n" +
+	"\a_key_id\"\x14\n" +
 	"\x12NoteBackupResponse\"\x97\x01\n" +
 	"\bDowntime\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
@@ -4293,6 +4303,7 @@ func file_api_grid_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
+	file_api_grid_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_grid_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_grid_proto_msgTypes[48].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),

@@ -58,12 +58,13 @@ func newBackupCommand() *cobra.Command {
 func downloadBackup(cmd *cobra.Command, c *client.Client, path string) error {
 	for tries := 1; ; tries++ {
 		// This call waits for a leader, and words a refusal.
-		if _, err := c.Admin.GetDirectory(cmd.Context(), new(api.GetDirectoryRequest)); err != nil {
+		before, err := c.Admin.GetDirectory(cmd.Context(), new(api.GetDirectoryRequest))
+		if err != nil {
 			return err
 		}
-		err := saveBackup(cmd, path, func(w io.Writer) error { return matchmaker.Download(cmd.Context(), c, w) })
+		err = saveBackup(cmd, path, func(w io.Writer) error { return matchmaker.Download(cmd.Context(), c, w) })
 		if err == nil {
-			noteBackup(cmd, c)
+			noteBackup(cmd, c, before.GetKeyIds()[0])
 		}
 		if connect.CodeOf(err) != connect.CodeUnavailable || tries == 5 || dial.Pause(cmd.Context(), tries, time.Second) != nil {
 			return err
@@ -72,8 +73,8 @@ func downloadBackup(cmd *cobra.Command, c *client.Client, path string) error {
 }
 
 // noteBackup fails nothing, since the backup is good either way.
-func noteBackup(cmd *cobra.Command, c *client.Client) {
-	if _, err := c.Admin.NoteBackup(cmd.Context(), new(api.NoteBackupRequest)); err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+func noteBackup(cmd *cobra.Command, c *client.Client, key uint32) {
+	if _, err := c.Admin.NoteBackup(cmd.Context(), &api.NoteBackupRequest{KeyId: &key}); err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
 		note(cmd, "The matchmakers could not be told of it, so they may report that a backup is overdue: %v", err)
 	}
 }

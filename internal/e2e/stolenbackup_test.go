@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/tess/api"
+	"example.org/tess/client"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/platform/node"
 )
@@ -16,6 +18,11 @@ func TestABackupThatIsShutOutDoesNotGiveTheNextKey(t *testing.T) {
 	g.Run("admin", "backup", "stolen")
 	g.Run("admin", "key", "rotate")
 	g.Run("admin", "token", "issue", "admin", "admin", "--save", localgrid.ConfigPath(g.Dir))
+	refuses(t, g, "no backup would be left", "admin", "key", "retire", "--backups")
+	// Bug 8201: a backup that began before the rotation ends only now.
+	admin := must(client.Open(localgrid.ConfigPath(g.Dir)))
+	defer admin.Close()
+	must(admin.Admin.NoteBackup(t.Context(), &api.NoteBackupRequest{KeyId: new(uint32(1))}))
 	refuses(t, g, "no backup would be left", "admin", "key", "retire", "--backups")
 	g.Run("admin", "backup", "b")
 	g.Eventually("the key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire", "--backups"); return code == 0 })

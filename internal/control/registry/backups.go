@@ -12,11 +12,11 @@ import (
 )
 
 // NoteBackup implements api.AdminHandler.
-func (s *Service) NoteBackup(ctx context.Context, _ *api.NoteBackupRequest) (_ *api.NoteBackupResponse, err error) {
+func (s *Service) NoteBackup(ctx context.Context, req *api.NoteBackupRequest) (_ *api.NoteBackupResponse, err error) {
 	_, err = s.change(ctx, func(next *State) error {
 		next.BackedUpMs, next.Act = s.log.Now().UnixMilli(), actOf(ctx, "backup")
-		if next.Directory.GetProofsOnly() {
-			next.BackedUpKey = next.Directory.KeyIds[0]
+		if newest := next.Directory.KeyIds[0]; next.Directory.GetProofsOnly() && req.KeyId != nil && req.GetKeyId() == newest {
+			next.BackedUpKey = newest
 		}
 		return nil
 	})
