@@ -2076,10 +2076,11 @@ func (x *JoinRequest) GetProves() bool {
 type ServerFolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Mount         []byte                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`  // the mount point that it is under
-	Empty         bool                   `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"` // only from release 0.8, where it has let the store in without its mount
-	Blank         string                 `protobuf:"bytes,5,opt,name=blank,proto3" json:"blank,omitempty"`  // set if it has no identity: random, and the same in each request of one start
-	Made          bool                   `protobuf:"varint,6,opt,name=made,proto3" json:"made,omitempty"`   // it has the mark of `tess store init`
+	Mount         []byte                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`                     // the mount point that it is under
+	Empty         bool                   `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`                    // only from release 0.8, where it has let the store in without its mount
+	Blank         string                 `protobuf:"bytes,5,opt,name=blank,proto3" json:"blank,omitempty"`                     // set if it has no identity: random, and the same in each request of one start
+	Made          bool                   `protobuf:"varint,6,opt,name=made,proto3" json:"made,omitempty"`                      // it has the mark of `tess store init`
+	SinceMs       int64                  `protobuf:"varint,7,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // when it got that mark, or else when the store started; by the store's clock
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2147,6 +2148,13 @@ func (x *ServerFolder) GetMade() bool {
 		return x.Made
 	}
 	return false
+}
+
+func (x *ServerFolder) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
 }
 
 type Grant struct {
@@ -3956,13 +3964,14 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04host\x18\a \x01(\tR\x04host\x12\x1a\n" +
 	"\bfallback\x18\b \x01(\bR\bfallback\x12-\n" +
 	"\x06folder\x18\t \x01(\v2\x15.tess.v1.ServerFolderR\x06folder\x12\x17\n" +
-	"\x06proves\x18\x9e\x05 \x01(\bR\x06proves\"~\n" +
+	"\x06proves\x18\x9e\x05 \x01(\bR\x06proves\"\x99\x01\n" +
 	"\fServerFolder\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\fR\x05mount\x12\x14\n" +
 	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x14\n" +
 	"\x05blank\x18\x05 \x01(\tR\x05blank\x12\x12\n" +
-	"\x04made\x18\x06 \x01(\bR\x04madeJ\x04\b\x04\x10\x05\"\xca\x01\n" +
+	"\x04made\x18\x06 \x01(\bR\x04made\x12\x19\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMsJ\x04\b\x04\x10\x05\"\xca\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +

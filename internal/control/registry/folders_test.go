@@ -14,6 +14,7 @@ func TestAStoreIsLetInOnlyWhereItWasMade(t *testing.T) {
 	}
 	for _, c := range []struct {
 		what, token, path, mount, blank string
+		since                           int64
 		made, refused                   bool
 	}{
 		{what: "a new token", token: "1", path: "/data/s", mount: "/data", blank: "a"},
@@ -34,8 +35,14 @@ func TestAStoreIsLetInOnlyWhereItWasMade(t *testing.T) {
 		{what: "a renewed token, in a container's volume that has no disk behind it", token: "2", path: "/data/s", mount: "/data", blank: "g", refused: true},
 		{what: "a renewed token, in its own folder", token: "2", path: "/data/s", mount: "/data"},
 		{what: "a new token and a new disk, marked", token: "3", path: "/data/s", mount: "/", blank: "h", made: true},
+		{what: "a disk that is marked once it is mounted", token: "3", path: "/data/s", mount: "/data", blank: "i", made: true, since: 20},
+		{what: "the mark that was made before the mount", token: "3", path: "/data/s", mount: "/", blank: "j", made: true, since: 10, refused: true},
+		{what: "a later start on that disk", token: "3", path: "/data/s", mount: "/data", since: 40},
+		{what: "an old folder, marked before that start", token: "3", path: "/data/s", mount: "/", made: true, since: 30, refused: true},
+		{what: "a marked disk of a machine whose clock is behind", token: "3", path: "/data/s", mount: "/data", blank: "k", made: true, since: 35},
+		{what: "the folder under the mount, marked anew", token: "3", path: "/data/s", mount: "/", blank: "l", made: true, since: 50},
 	} {
-		found := &api.ServerFolder{Path: []byte(c.path), Mount: []byte(c.mount), Blank: c.blank, Made: c.made}
+		found := &api.ServerFolder{Path: []byte(c.path), Mount: []byte(c.mount), Blank: c.blank, Made: c.made, SinceMs: c.since}
 		err := s.Admit(&api.Claims{Role: api.Role_ROLE_STORE, Name: "s", Id: c.token}, &api.JoinRequest{Role: api.Role_ROLE_STORE, Address: "s:1", Folder: found})
 		if (err != nil) != c.refused || c.refused && !errors.Is(err, errNotMade) {
 			t.Fatalf("%s: %v", c.what, err)

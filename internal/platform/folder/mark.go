@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"example.org/tess/internal/platform/durable"
 )
@@ -22,9 +23,15 @@ func Mark(dir string) error {
 }
 
 // Marked reports whether a folder has the mark.
-func Marked(dir string) bool {
+func Marked(dir string) bool { return !MarkedAt(dir).IsZero() }
+
+// MarkedAt returns when a folder got the mark, or the zero time if it has none.
+func MarkedAt(dir string) time.Time {
 	info, err := os.Stat(filepath.Join(dir, markFile))
-	return err == nil && info.Mode().IsRegular()
+	if err != nil || !info.Mode().IsRegular() {
+		return time.Time{}
+	}
+	return info.ModTime()
 }
 
 // Unmark spends the mark, if there is one.

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,7 +17,10 @@ import (
 // findFolder notes what is at Dir. An identity that is damaged still shows that the store has run there.
 func (n *Node) findFolder(mayBeBlank bool) error {
 	mount, err := folder.MountOf(n.Dir)
-	n.found = &api.ServerFolder{Path: []byte(filepath.Clean(n.Dir)), Mount: []byte(mount.Point), Made: folder.Marked(n.Dir)}
+	n.found = &api.ServerFolder{Path: []byte(filepath.Clean(n.Dir)), Mount: []byte(mount.Point), SinceMs: time.Now().UnixMilli()}
+	if marked := folder.MarkedAt(n.Dir); !marked.IsZero() {
+		n.found.Made, n.found.SinceMs = true, marked.UnixMilli()
+	}
 	if _, missing := os.Lstat(filepath.Join(n.Dir, identityFile)); mayBeBlank && missing != nil {
 		n.found.Blank = rand.Text()
 	}
