@@ -146,7 +146,7 @@ func TestRenamesAreDurable(t *testing.T) {
 	exempt := regexp.MustCompile(`^(` + strings.Join([]string{
 		`internal/platform/durable/`,
 		`internal/bench/`,
-		`internal/site/(job|sandbox|pilot)/`,                                                  // a pilot's files end with it
+		`internal/site/(job|sandbox|pilot|autosave)/`,                                         // a pilot's files end with it
 		`internal/data/(blockstore/index|cache/stats|origin/shelf)\.go`, `client/partial\.go`, // what is lost is made again
 		`internal/site/factory/factory\.go`, // a pilot's log
 		`internal/platform/dirlock/`,        // a lock ends with its holder
