@@ -45,7 +45,7 @@ Raft is reduced to writing a log to any majority. A disk may go back to any earl
 | Five matchmakers, two of them old | 5,630 |
 | Every store is old; only the restore is judged | 2,968 |
 
-That takes about a minute of one core, with the searches for old bugs.
+That takes about a minute of one core, with the searches for old bugs. With one more task allowed in each, 2.2 million states passed in under six minutes on three cores.
 
 We ran it once on the code of 0.9.0 itself, with a small adapter. It found a breach of each kind: a leader elected or in office without a confirmed entry, a store shut out, and a restore that boasts.
 In the project, a switch puts each of six old rules back, and the search must find that rule's bug.
