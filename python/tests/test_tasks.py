@@ -173,7 +173,9 @@ def test_a_name_of_digits_is_no_tasks_number():
     first = tess.submit("true", count=1, estimate="1s")
     with pytest.raises(tess.UsageError, match="named"):
         tess.tasks(str(first.id))
-    named, _ = (tess.submit("true", count=1, estimate="1s", name=f"{first.id}{end}") for end in ("", "0"))
-    assert tess.tasks(str(first.id)) == [named]
+    with pytest.raises(tess.UsageError, match="put a letter in it"):
+        tess.submit("true", count=1, estimate="1s", name=str(first.id))
+    named, _ = (tess.submit("true", count=1, estimate="1s", name=f"m{first.id}{end}") for end in ("", "0"))
+    assert tess.tasks(f"m{first.id}") == [named]
     with pytest.raises(tess.UsageError, match="empty"):
         tess.tasks(state=[])
