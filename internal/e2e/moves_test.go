@@ -131,6 +131,62 @@ func TestAFolderThatWasClearedForAnotherTaskFailsNoVerify(t *testing.T) {
 	g.likeGet(second, "skim")
 }
 
+// Bug 8350.
+func TestATaskThatDeliveredNothingHasNoPartInAMove(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	g.makeDurable()
+	failed := g.submit("false", "--deliver", "disk:skim", "--drop-copies")
+	g.Eventually("its folder to be free", func() bool {
+		_, _, code := g.Try("submit", "--wait", "--deliver", "disk:skim", "--drop-copies", "--", "sh", "-c", "echo >o")
+		return code == 0
+	})
+	must(0, g.moveTo(t.Context(), t.TempDir()))
+	g.says(0, "1 task are whole", "admin", "verify", "disk")
+	if status := g.Run("status", failed); strings.Contains(status, "has stopped") {
+		t.Errorf("it had nothing to deliver, and its status is:\n%s", status)
+	}
+}
+
+// Bug 8352.
+func TestAFolderStaysItsTasksThoughALaterOneWasRefusedIt(t *testing.T) {
+	t.Parallel()
+	g, next := startDepot(t, 0), t.TempDir()
+	g.makeDurable()
+	owners := map[string]string{}
+	for folder, flags := range map[string][]string{"sole": {"--drop-copies"}, "spare": nil} {
+		flags = append(flags, "--deliver", "disk:"+folder)
+		owners[folder] = g.submit("echo first >o", append(flags, "--wait")...)
+		g.says(1, "not this task's", "wait", g.submit("echo second >o", flags...))
+	}
+	must(0, g.moveTo(t.Context(), next))
+	g.says(0, "2 tasks are whole", "admin", "verify", "disk")
+	g.comesToPass()
+	g.disk = next
+	for folder, task := range owners {
+		g.likeGet(task, folder)
+	}
+}
+
+// Bug 8351. The log has no folder at that url then.
+func TestTheStoresRememberThatAServersTopWasNotEmpty(t *testing.T) {
+	t.Parallel()
+	g, top := startDepot(t, 0), t.TempDir()+"/top"
+	url, shut := shutDav(t, top)
+	shut.Store("")
+	must(0, errors.Join(os.Mkdir(top, 0o777), g.moveTo(t.Context(), url)))
+	first := g.submit("echo >o", "--wait", "--deliver", "disk:first")
+
+	must(0, errors.Join(os.Rename(top, top+".disk"), os.Mkdir(top, 0o777)))
+	must(g.Admin.Outputs.Verify(t.Context(), &api.VerifyRequest{Destination: "disk"}))
+	g.comesToSay("as if its disk were not mounted", "why", first)
+	g.Run("rm", "--force", first)
+	second := g.submit("echo >o", "--deliver", "disk:second")
+	g.comesToSay("as if its disk were not mounted", "why", second)
+	must(0, errors.Join(os.Remove(top), os.Rename(top+".disk", top))) // it must still be empty
+	g.Run("wait", second)
+}
+
 // Bug 8101.
 func TestNothingIsDeliveredUnderAServersEmptyMountPoint(t *testing.T) {
 	t.Parallel()

@@ -8,7 +8,7 @@ In 8100, the data server that had a task's folder was down. A second task took t
 **Cause.** A claim took "no such file" for proof. Only a folder on the stores' machines was guarded against an empty mount point.
 
 **Fix.** A store says when it cannot tell: the destination's top shows nothing at all, or the destination is a cluster. The leader's log then decides.
-An empty top makes a delivery wait if any task has been delivered at that `url`, or if the store has seen anything there. A cluster's folder is refused while another task has a delivery in, within or around it.
+An empty top makes a delivery wait if any task has been delivered at that `url`, or if a store remembers one (8351). A cluster's folder is refused while another task has a delivery in, within or around it.
 The stores put `.tess-destination` at a server's top if they may, so that deleting every delivered folder does not look like a missing disk. They do not require it, since they are often confined to folders below.
 
 **Tests.** `e2e.TestNothingIsDeliveredUnderAServersEmptyMountPoint` and `TestAClusterIsNotBelievedThatATasksFolderIsFree`.

@@ -66,8 +66,15 @@ func (f *flow) claim() error {
 	return err
 }
 
-// settleDoubts refuses a folder that a server shows as free, if the log says that it may be hiding something.
+// settleDoubts refuses a folder that a server shows as free, if the log or any store says that it may be hiding something.
 func (f *flow) settleDoubts(to *api.Destination, doubts *api.Hitch) (refusal error) {
+	remembers := func(store *api.Node) bool {
+		result, _ := f.p.ask(f.ctx, store.GetName(), &api.DeliveryOrder{Destination: to, Survey: &api.Survey{Step: api.Survey_STEP_LOOK}}, nil)
+		return result.GetTop().GetWasMarked()
+	}
+	if doubts.GetEmpty() && slices.ContainsFunc(f.p.liveStores(), remembers) { // the log forgets a folder whose task is removed or read back
+		return api.Unmounted(to)
+	}
 	err := f.p.eachClaimed(func(d *queue.Delivery) bool {
 		switch {
 		case d.GetDestination() != to.GetName() || f.p.leftBehind(d):

@@ -53,13 +53,18 @@ func places(d *api.Directory) (all string) {
 	return all
 }
 
+// hadNothing reports whether a delivery has ended with no job committed. It has no folder anywhere, and another task may have that name.
+func hadNothing(d *queue.Delivery) bool {
+	return d.GetNumber() != 0 && d.GetClosed() && !d.GetClaimed() && d.GetStopped() == ""
+}
+
 // leftBehind reports whether a delivery was done where its destination no longer is.
 func (svc *Service) leftBehind(d *queue.Delivery) bool { return leftBehind(svc.Front.Directory(), d) }
 
 func leftBehind(directory *api.Directory, d *queue.Delivery) bool {
 	to := directory.Destination(d.GetDestination())
 	switch {
-	case to == nil:
+	case to == nil || hadNothing(d):
 		return false
 	case d.GetUrl() == "": // release 0.7 did not note it, so any move may have come since
 		return d.GetClaimed() && slices.ContainsFunc(directory.GetFormerDestinations(), func(was *api.Destination) bool { return was.GetName() == to.GetName() })

@@ -73,24 +73,27 @@ type folder struct {
 }
 
 // findFolders returns the wanted deliveries of tasks that have outputs. Where two tasks have had one folder, the first to be opened
-// again gets it, so those with only copies come first, and then the newest.
+// again gets it, so those with only copies come first, then those that have marked it, and then the newest.
 func findFolders(r pebble.Reader, wanted func(*queue.Delivery) bool) ([]folder, error) {
-	var sole, spare []folder
+	var sole, claimed, rest []folder
 	err := queue.List(r, "", 0, func(task uint64, p *queue.Progress) (bool, error) {
 		if p.GetDeliveries() == 0 || p.GetRetryOf() != 0 {
 			return true, nil
 		}
 		found, err := foldersOf(r, task, wanted)
 		for _, f := range found {
-			if f.sole {
+			switch {
+			case f.sole:
 				sole = append(sole, f)
-			} else {
-				spare = append(spare, f)
+			case f.GetClaimed():
+				claimed = append(claimed, f)
+			default:
+				rest = append(rest, f)
 			}
 		}
 		return true, err
 	})
-	return append(sole, spare...), err
+	return slices.Concat(sole, claimed, rest), err
 }
 
 // foldersOf includes a delivery that has been given up, if it had dropped copies by then.
@@ -109,10 +112,10 @@ func foldersOf(r pebble.Reader, task uint64, wanted func(*queue.Delivery) bool) 
 		givenUp.Task, givenUp.Closed = task, true
 		all = append(all, givenUp)
 	}
-	for _, d := range only(all, wanted) {
+	for _, d := range only(slices.DeleteFunc(all, hadNothing), wanted) {
 		f, dropped := folder{Delivery: d}, false
 		if asked.GetDropCopies() && asked.To() == d.To() {
-			if dropped = d.GetDropCopies() && d.GetNumber() != 0; !dropped {
+			if dropped = d.GetDropCopies() && d.GetClaimed(); !dropped { // one that was refused its folder has dropped nothing
 				dropped, err = hasDropped(chain)
 			}
 		}

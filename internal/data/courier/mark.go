@@ -30,6 +30,8 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 		err = t.folder.Flush(mark.Name)
 	}
 	switch {
+	case err == nil:
+		t.rememberServer(t.order.GetDestination())
 	case errors.Is(err, destination.ErrTaken) && t.isAnothers(ctx):
 		return fmt.Errorf("the folder is not this task's: %w", err)
 	case errors.Is(err, destination.ErrTaken):

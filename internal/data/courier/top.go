@@ -41,7 +41,7 @@ func (c *Courier) checkTop(to *api.Destination) error {
 }
 
 // A server's "no such file" is proof only if its disk is mounted and, in a cluster, every data server is up. Where a store cannot tell,
-// it leaves the claim to the leader, whose log says what has been delivered there.
+// it leaves the claim to the leader, which asks its log and every store what has been delivered there.
 var (
 	errEmpty  = errors.New("the destination shows nothing at all")
 	errSpread = errors.New("the destination is a cluster")
@@ -50,22 +50,22 @@ var (
 // doubtServer fails with those of the two that apply.
 func (t *trip) doubtServer(ctx context.Context) (doubts error) {
 	empty, err := t.storage.LooksUnmounted(ctx)
-	switch url := t.storage.cfg.GetUrl(); {
-	case err != nil:
+	if err != nil {
 		return err
-	case empty && t.remembers(url):
-		return api.Unmounted(t.storage.cfg)
-	case empty:
+	} else if empty {
 		doubts = errEmpty
-	case !t.remembers(url):
-		if err := durable.WriteFile(t.memoryOf(url), []byte(url), 0o600); err != nil {
-			return err
-		}
 	}
 	if t.folder.IsSpread() {
 		return errors.Join(doubts, errSpread)
 	}
 	return doubts
+}
+
+// rememberServer notes that a task's mark has been seen at a server. Each store that carries anything there does, so one may fail to.
+func (c *Courier) rememberServer(to *api.Destination) {
+	if url := to.GetUrl(); !filepath.IsAbs(url) && !c.remembers(url) {
+		_ = durable.WriteFile(c.memoryOf(url), []byte(url), 0o600)
+	}
 }
 
 func (c *Courier) remembers(key string) bool {
@@ -75,6 +75,9 @@ func (c *Courier) remembers(key string) bool {
 
 // survey takes one step of an api.Survey.
 func (c *Courier) survey(ctx context.Context, order *api.DeliveryOrder) (*api.TopView, error) {
+	if url := order.GetDestination().GetUrl(); !filepath.IsAbs(url) {
+		return &api.TopView{WasMarked: c.remembers(url)}, nil
+	}
 	d, err := c.destination(order.GetDestination())
 	if err != nil {
 		return nil, err
