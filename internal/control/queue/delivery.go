@@ -250,7 +250,7 @@ func (s delivering) reopen(original uint64) {
 		if !d.GetClaimed() && s.checkFree(original, d) != nil { // it had made nothing, and its folder has gone to another
 			d.Stopped = folderTaken
 		} else {
-			d.Closed, d.Stopped = false, ""
+			d.Closed, d.Stopped, d.DoneBefore = false, "", false
 			s.Set(d.openKey(), nil)
 		}
 		s.put(d)
@@ -301,6 +301,7 @@ func (s delivering) export(c *Export) error {
 	}
 	if i >= 0 {
 		d.Unread = d.GetUnread() || all[i].GetUnread()
+		d.DoneBefore = d.GetReadingMs() != 0 && !d.GetClosed() && !all[i].stopsTime()
 		d.DropCopies = all[i].GetDropCopies() // as the task was submitted
 		s.Delete(all[i].key())
 		s.Delete(all[i].openKey())
@@ -311,7 +312,9 @@ func (s delivering) export(c *Export) error {
 	} else {
 		s.begin(task, d)
 	}
-	expiring(s).restart(task)
+	if !d.GetDoneBefore() {
+		expiring(s).restart(task)
+	}
 	return nil
 }
 
@@ -344,7 +347,10 @@ func (s delivering) advance(c *Delivered) {
 			d.Removed -= min(a.GetFound(), d.GetRemoved())
 			d.Closed, d.Stopped = true, clip(a.GetStopped())
 			s.Delete(d.openKey())
-			expiring(s).restart(d.GetTask())
+			if d.stopsTime() || !d.GetDoneBefore() {
+				expiring(s).restart(d.GetTask())
+			}
+			d.DoneBefore = false
 		}
 		s.put(d)
 	}

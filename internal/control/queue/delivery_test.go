@@ -111,6 +111,38 @@ func TestExpiryGoesByNoClockAndIsNeverEarly(t *testing.T) {
 	}
 }
 
+// Bug 8353.
+func TestAReadingHoldsAnExpiryUpAndDoesNotPutItOff(t *testing.T) {
+	for _, c := range []struct {
+		doneBefore bool
+		stopped    string
+		expires    bool
+	}{{true, "", true}, {true, "a file is in the way", false}, {false, "", false}} {
+		m, info := newMember(t), newInfo("ada", 1)
+		info.KeepMs, info.Delivery = (10 * time.Hour).Milliseconds(), &Delivery{Destination: "eos", Folder: "skim"}
+		task := finished(m, info)
+		goneAfter := func(elapsed time.Duration) bool {
+			m.do(sweepCommand(time.Minute))
+			m.do(sweepCommand(elapsed))
+			m.do(&Command{Kind: &Command_Expire{&Expire{Task: task}}})
+			_, err := ReadProgress(m.db, task)
+			return err != nil
+		}
+		m.do(deliveredCommand(&Advance{Task: task, Number: 1, Jobs: []uint32{0}, Close: c.doneBefore}))
+		early := goneAfter(8 * time.Hour)
+		for range 2 {
+			m.check(m.do(&Command{Kind: &Command_Export{&Export{Delivery: &Delivery{Task: task, Destination: "eos", Folder: "skim", ReadingMs: 1}}}}).Err)
+		}
+		if early || goneAfter(3*time.Hour) {
+			t.Fatalf("%+v: it has expired before it was read back", c)
+		}
+		m.do(deliveredCommand(&Advance{Task: task, Number: 3, Jobs: []uint32{0}, Close: true, Stopped: c.stopped}))
+		if goneAfter(lookAgain) != c.expires {
+			t.Errorf("%+v: it is otherwise an hour after the reading", c)
+		}
+	}
+}
+
 // BenchmarkDelivered reports what a job's delivery costs the log, and times the search for the last job of a large task.
 func BenchmarkDelivered(b *testing.B) {
 	const jobs, perCommand = 250_000, 70

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -70,11 +71,12 @@ func (all *Statuses) addExpiry(s *api.TaskStatus, p *Progress) error {
 	}
 	left, counters := p.GetKeepMs(), &Counters{}
 	_, err := record.Get(all.r, countersKey(), counters)
-	if p.GetExpiresAge() != 0 && HasEnded(s) && !s.Copying() {
+	deliveries, listErr := Deliveries(all.r, s.GetTask())
+	if p.GetExpiresAge() != 0 && HasEnded(s) && !slices.ContainsFunc(deliveries, func(d *Delivery) bool { return !d.GetClosed() && d.stopsTime() }) {
 		left = max(p.GetExpiresAge()-counters.GetAge(), 0)
 	}
 	s.Expiry = &api.Expiry{KeepS: float64(p.GetKeepMs()) / 1000, LeftS: float64(left) / 1000}
-	return err
+	return errors.Join(err, listErr)
 }
 
 // expiring applies what commands do to expiries. Only a task that is no retry has one.
@@ -132,7 +134,12 @@ func (s expiring) prolong(c *Prolong) error {
 // unfinished reports whether a task has jobs or deliveries to come. Its time starts again when they end.
 func (s expiring) unfinished(task uint64, p *Progress) bool {
 	return s.open[task] != nil || slices.ContainsFunc(p.GetRetries(), func(id uint64) bool { return s.open[id] != nil }) ||
-		slices.ContainsFunc(delivering(s).of(task), func(d *Delivery) bool { return !d.GetClosed() || d.GetStopped() != "" })
+		slices.ContainsFunc(delivering(s).of(task), (*Delivery).stopsTime)
+}
+
+// stopsTime is false for a delivery that is done, even while an operator has it read back. Its task then expires no sooner than that ends.
+func (d *Delivery) stopsTime() bool {
+	return !d.GetClosed() && !d.GetDoneBefore() || d.GetStopped() != ""
 }
 
 func (s expiring) expire(c *Expire) {
@@ -141,7 +148,7 @@ func (s expiring) expire(c *Expire) {
 	if p.GetExpiresAge() == 0 || p.GetExpiresAge() > s.age {
 		return
 	}
-	if !c.GetNeeded() && !s.unfinished(task, p) {
+	if !c.GetNeeded() && !s.unfinished(task, p) && !slices.ContainsFunc(delivering(s).of(task), (*Delivery).GetDoneBefore) {
 		removal := &Control{Action: Control_ACTION_REMOVE, Task: task, Recorded: true, Lasting: true, LeavesMark: true}
 		if jobs, err := s.control(removal); err == nil { // it refuses while a task reads the outputs or waits for them
 			s.Put(controlKeys(task), &Keyed{Total: jobs, Expired: true})

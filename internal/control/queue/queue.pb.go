@@ -1100,13 +1100,14 @@ type Delivery struct {
 	Claimed          bool                   `protobuf:"varint,7,opt,name=claimed,proto3" json:"claimed,omitempty"` // the folder has the task's mark
 	Jobs             uint32                 `protobuf:"varint,8,opt,name=jobs,proto3" json:"jobs,omitempty"`       // that it has done
 	Bytes            int64                  `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`                        // nothing is left to do, until a retry
-	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                       // why it was closed with something left
-	Removed          uint32                 `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"`                      // of its jobs, those that the folder lacks because their outputs had been removed
-	Url              string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`                               // the destination's, when its jobs were done; empty if that is not known
-	Stores           []string               `protobuf:"bytes,14,rep,name=stores,proto3" json:"stores,omitempty"`                         // those that could use the destination then, if it is a folder on their machines
-	Unread           bool                   `protobuf:"varint,15,opt,name=unread,proto3" json:"unread,omitempty"`                        // it has begun again, and has yet to catch up with the jobs that have committed
-	ReadingMs        int64                  `protobuf:"varint,16,opt,name=reading_ms,json=readingMs,proto3" json:"reading_ms,omitempty"` // if it was opened to read a whole destination back, when that began
+	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`                           // nothing is left to do, until a retry
+	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                          // why it was closed with something left
+	Removed          uint32                 `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"`                         // of its jobs, those that the folder lacks because their outputs had been removed
+	Url              string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`                                  // the destination's, when its jobs were done; empty if that is not known
+	Stores           []string               `protobuf:"bytes,14,rep,name=stores,proto3" json:"stores,omitempty"`                            // those that could use the destination then, if it is a folder on their machines
+	Unread           bool                   `protobuf:"varint,15,opt,name=unread,proto3" json:"unread,omitempty"`                           // it has begun again, and has yet to catch up with the jobs that have committed
+	ReadingMs        int64                  `protobuf:"varint,16,opt,name=reading_ms,json=readingMs,proto3" json:"reading_ms,omitempty"`    // if it was opened to read a whole destination back, when that began
+	DoneBefore       bool                   `protobuf:"varint,17,opt,name=done_before,json=doneBefore,proto3" json:"done_before,omitempty"` // it was done when such a reading opened it, and its task's time runs on meanwhile
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1251,6 +1252,13 @@ func (x *Delivery) GetReadingMs() int64 {
 		return x.ReadingMs
 	}
 	return 0
+}
+
+func (x *Delivery) GetDoneBefore() bool {
+	if x != nil {
+		return x.DoneBefore
+	}
+	return false
 }
 
 // Export opens a delivery, or forgets one.
@@ -6215,7 +6223,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"DropCopies\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xb0\x03\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xd1\x03\n" +
 	"\bDelivery\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x1f\n" +
@@ -6235,7 +6243,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06stores\x18\x0e \x03(\tR\x06stores\x12\x16\n" +
 	"\x06unread\x18\x0f \x01(\bR\x06unread\x12\x1d\n" +
 	"\n" +
-	"reading_ms\x18\x10 \x01(\x03R\treadingMs\"q\n" +
+	"reading_ms\x18\x10 \x01(\x03R\treadingMs\x12\x1f\n" +
+	"\vdone_before\x18\x11 \x01(\bR\n" +
+	"doneBefore\"q\n" +
 	"\x06Export\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1a\n" +
