@@ -17,6 +17,8 @@ const (
 	WeakSuffix = "/weak"
 	// LeftOutSuffix ends a key that says that the origin had no say in the file's first read. In 0.9 only one that was draining got it.
 	LeftOutSuffix = "/draining"
+	// ExpectedSuffix ends a key that says that an origin which was left out may have had the file, for all that was known then.
+	ExpectedSuffix = "/expected"
 	// UnheardStamp is a key of no origin. It says that some origin did not tell whether it has the file.
 	UnheardStamp = "/unheard"
 )

@@ -7,7 +7,7 @@ Four places each had their own idea of which answers count.
 
 ## The rules
 
-1. An origin has these bytes, surely has no good copy, or cannot tell. A missing folder is the last where the catalogue expects the file.
+1. An origin has these bytes, surely has no good copy, or cannot tell. A missing folder is the last where the catalogue expects the file, and wherever it may hide the last good copy ([8391](bugs/8391-drain-forgets-that-files-move.md)).
 2. The leader decides who is awaited at the moment when it is given the hash, and logs with the hash who had no say.
 3. A drain's verdict is kept under all that it rests on, and a search that began before those grounds changed does not pass.
 

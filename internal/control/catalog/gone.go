@@ -17,6 +17,9 @@ type Copies struct {
 	Gone []string // those that one has
 }
 
+// IsGoneFrom reports whether an admin's word stands for an origin.
+func (c Copies) IsGoneFrom(origin string) bool { return slices.Contains(c.Gone, origin) }
+
 func (p *Place) copies(counts func(*Registration) bool) (c Copies) {
 	for _, s := range p.GetRegistrations() {
 		if !counts(s) {
@@ -35,18 +38,26 @@ func (p *Place) copies(counts func(*Registration) bool) (c Copies) {
 
 // EachUnder calls fn with each path at or under one that the archive has had on more than one user's word.
 func EachUnder(r pebble.Reader, top string, fn func(path string, c Copies) error) error {
+	return eachUnder(r, top, func(s *Registration) bool { return s.GetClaimant() == "" }, fn)
+}
+
+// EachNamedUnder is EachUnder, with the paths that only a user's list has named.
+func EachNamedUnder(r pebble.Reader, top string, fn func(path string, c Copies) error) error {
+	return eachUnder(r, top, func(*Registration) bool { return true }, fn)
+}
+
+func eachUnder(r pebble.Reader, top string, counts func(*Registration) bool, fn func(path string, c Copies) error) error {
 	archive, endMark := placesKey("").Text(""), len(record.Key(nil).Text(""))
 	ranges := []record.Key{archive.Text(top), record.Key(string(archive) + top + "/")}
 	if top == "." {
 		ranges = []record.Key{archive}
 	}
-	vouched := func(s *Registration) bool { return s.GetClaimant() == "" }
 	for _, under := range ranges {
 		err := record.Each(r, under, under.End(), func(key record.Key, p *Place) (bool, error) {
-			if !slices.ContainsFunc(p.GetRegistrations(), vouched) {
+			if !slices.ContainsFunc(p.GetRegistrations(), counts) {
 				return true, nil
 			}
-			return true, fn(string(key[len(archive):len(key)-endMark]), p.copies(vouched))
+			return true, fn(string(key[len(archive):len(key)-endMark]), p.copies(counts))
 		})
 		if err != nil {
 			return err

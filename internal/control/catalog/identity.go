@@ -283,11 +283,12 @@ type Past struct {
 	Read      bool     // an entry of the file's size has a hash
 	Unstamped bool     // the file is an entry that no origin has been seen with, or that not all have told of
 	LeftOut   []string // origins that had no say in the entry's first read
+	Expected  []string // those of them that may have had its file
 }
 
-// Expects reports whether an origin has been seen with the path, or none has and it may be the one.
+// Expects reports whether an origin has been seen with the path, or none has and it may be the one, or it has yet to have its say.
 func (past Past) Expects(origin string) bool {
-	return slices.Contains(past.Seen, origin) || len(past.Seen) == 0 && !slices.Contains(past.Gone, origin)
+	return !past.IsGoneFrom(origin) && (len(past.Seen) == 0 || slices.Contains(past.Seen, origin) || slices.Contains(past.Expected, origin))
 }
 
 // PastOf takes an entry or a listed file.
@@ -306,6 +307,9 @@ func PastOf(r pebble.Reader, f *api.File) (past Past, _ error) {
 		for key := range s.GetStamps() {
 			if origin, ok := strings.CutSuffix(key, api.LeftOutSuffix); ok && s.GetFile() == f.GetId() {
 				past.LeftOut = append(past.LeftOut, origin)
+				if s.GetStamps()[origin+api.ExpectedSuffix] != 0 {
+					past.Expected = append(past.Expected, origin)
+				}
 			}
 		}
 		past.Read = past.Read || other.GetSize() == f.GetSize() && len(other.GetHash()) > 0

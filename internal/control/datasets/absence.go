@@ -151,7 +151,7 @@ func (svc *Service) unlisted(ctx context.Context, origin *api.Node, top string) 
 	listed := pathsOf(l.files)
 	return frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (gone []string, _ error) {
 		known := false
-		err := catalog.EachUnder(r, top, func(name string, _ catalog.Copies) error {
+		err := catalog.EachNamedUnder(r, top, func(name string, _ catalog.Copies) error {
 			if known = true; !listed[name] {
 				gone = append(gone, name)
 			}

@@ -153,20 +153,25 @@ func (svc *Service) SetHash(ctx context.Context, req *api.SetHashRequest) (*api.
 		return &api.SetHashResponse{Awaited: missed}, err
 	}
 	req.Compared = nil
-	for _, origin := range leftOut {
-		proto.Merge(req, &api.SetHashRequest{Stamps: map[string]uint64{origin + api.LeftOutSuffix: 1}})
+	for origin, expected := range leftOut {
+		marks := map[string]uint64{origin + api.LeftOutSuffix: 1}
+		if expected { // which the caller's stamps would hide, if they are the file's first
+			marks[origin+api.ExpectedSuffix] = 1
+		}
+		proto.Merge(req, &api.SetHashRequest{Stamps: marks})
 	}
 	result, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_SetHash{SetHash: req}})
-	for _, origin := range leftOut {
+	for origin := range leftOut {
 		svc.missedRead.Store(origin, true)
 		svc.doubt(origin)
 	}
 	return &api.SetHashResponse{Hash: result.Hash}, err
 }
 
-// whoHadNoSay returns the origins that a first read must still wait for, and all that it has not heard.
+// whoHadNoSay returns the origins that a first read must still wait for, and all that it has not heard, with whether each is expected to have the file.
 // A caller that makes no comparison cannot be sent back for one: it is of release 0.9, or its reader knew the hash from before a restore.
-func (svc *Service) whoHadNoSay(ctx context.Context, req *api.SetHashRequest) (missed, leftOut []string, err error) {
+func (svc *Service) whoHadNoSay(ctx context.Context, req *api.SetHashRequest) (missed []string, leftOut map[string]bool, err error) {
+	leftOut = map[string]bool{}
 	caller, heard := auth.Caller(ctx).GetName(), req.GetCompared().GetAnswers()
 	err = svc.Front.Log.View(func(r pebble.Reader) error { // checkFirstRead has brought it up to date
 		entry, err := catalog.File(r, req.GetFile())
@@ -180,7 +185,7 @@ func (svc *Service) whoHadNoSay(ctx context.Context, req *api.SetHashRequest) (m
 		}
 		for _, n := range others {
 			if answer := heard[n.GetName()]; !tells(answer, past.Expects(n.GetName())) || differs(answer, req.GetHash()) {
-				leftOut = append(leftOut, n.GetName())
+				leftOut[n.GetName()] = past.Expects(n.GetName())
 			}
 		}
 		return err

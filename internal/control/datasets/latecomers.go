@@ -136,7 +136,15 @@ func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f
 		isTheFile := a.GetFits() || len(a.GetHash()) > 0 && (len(f.GetHash()) == 0 || bytes.Equal(a.GetHash(), f.GetHash()))
 		return isTheFile && !stays(a.GetHash())
 	}
-	if unsure := leaving.unsure(drained, f.past.Expects); outOfSight(leaving[unsure]) {
+	// A leaver's missing folder says nothing while it may hide the last good copy.
+	unchecked := len(f.GetHash()) == 0 && f.Adler32 == nil
+	firstCopyStays := unchecked && slices.ContainsFunc(f.past.Seen, func(origin string) bool {
+		return len(staying[origin].GetHash()) > 0
+	})
+	expected := func(origin string) bool {
+		return f.past.Expects(origin) || !firstCopyStays && !f.past.IsGoneFrom(origin)
+	}
+	if unsure := leaving.unsure(drained, expected); outOfSight(leaving[unsure]) {
 		return f.awayAt(unsure)
 	} else if unsure == "" && !leaving.any(wouldBeLost) {
 		return nil

@@ -309,10 +309,18 @@ func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, o
 	if err != nil {
 		return "", err
 	}
-	files, err := svc.lackedBy(ctx, search.staying, slices.Clone(doubted), true)
+	stays, err := svc.listedAt(ctx, search.staying, doubted, true)
+	for _, f := range doubted {
+		inPlace := slices.ContainsFunc(stays[f], func(origin string) bool { return slices.Contains(f.GetOrigins(), origin) })
+		if !inPlace && len(f.GetPathsAt()) == 0 {
+			f.Origins = nil // it may have moved to any leaver
+		}
+	}
+	files := stays.lacking(doubted)
 	if err == nil && !search.anyDown { // what no origin has is not lost by retiring one
-		var nowhere []*api.File
-		nowhere, err = svc.lackedBy(ctx, search.drained, files, false)
+		var leaves places
+		leaves, err = svc.listedAt(ctx, search.drained, files, false)
+		nowhere := leaves.lacking(files)
 		if err == nil {
 			if problem, err = svc.awayFrom(ctx, search.drained, of, nowhere); problem != "" {
 				return problem, nil
@@ -334,7 +342,7 @@ func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, o
 	return problem, nil
 }
 
-// awayFrom describes one of some files that a draining origin does not list, and may have on a disk that is not mounted.
+// awayFrom describes one of some files that no origin lists, and a draining one may have on a disk that is not mounted.
 func (svc *Service) awayFrom(ctx context.Context, drained []*api.Node, of string, files []*api.File) (problem string, _ error) {
 	var paths []string
 	for _, f := range files {
@@ -351,7 +359,7 @@ func (svc *Service) awayFrom(ctx context.Context, drained []*api.Node, of string
 		vouched, failure := catalog.Vouched(r, f.GetId())
 		for _, n := range holders(drained, f) {
 			name := n.GetName()
-			if past.Expects(name) && vouched && !gone[copyAt{name, f.GetPath()}] {
+			if vouched && !past.IsGoneFrom(name) && !gone[copyAt{name, f.GetPath()}] {
 				problem = fmt.Sprintf("no origin shows %q of %s, which %s is to hand over. %s", f.GetPath(), of, name, content.ForgetAdvice(name, path.Dir(f.GetPath())))
 			}
 		}
@@ -393,10 +401,17 @@ func (search *strandedSearch) inDoubt(r pebble.Reader, ids []uint64) (files []*a
 // needsProof reports whether an entry's first read has yet to show that its name has not moved.
 func needsProof(entry *api.File) bool { return entry.GetPinned() && len(entry.GetHash()) == 0 }
 
-// lackedBy returns the entries that none of some origins lists, but with another size or as a version that was replaced.
+// places are the origins that list each entry's file.
+type places map[*api.File][]string
+
+func (at places) lacking(entries []*api.File) []*api.File {
+	return slices.DeleteFunc(slices.Clone(entries), func(f *api.File) bool { return len(at[f]) > 0 })
+}
+
+// listedAt returns which of some origins list each entry's file, and not with another size or as a version that was replaced.
 // If one needs proof, the origin must also have the very file that was listed, or all its other names.
 // If lenient is set, an origin lacks a name that it cannot serve, which is otherwise an error.
-func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries []*api.File, lenient bool) ([]*api.File, error) {
+func (svc *Service) listedAt(ctx context.Context, origins []*api.Node, entries []*api.File, lenient bool) (places, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
@@ -426,7 +441,8 @@ func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries [
 	for _, f := range l.files {
 		copies[f.GetPath()] = append(copies[f.GetPath()], f)
 	}
-	return svc.pick(ctx, entries, func(r pebble.Reader, entry *api.File) (bool, error) {
+	at := places{}
+	_, err = svc.pick(ctx, entries, func(r pebble.Reader, entry *api.File) (bool, error) {
 		for _, f := range copies[entry.GetPath()] {
 			origin, names := f.GetOrigins()[0], otherNames[entry.GetId()]
 			lacks := func(name string) bool {
@@ -435,10 +451,13 @@ func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries [
 			if needsProof(entry) && !catalog.PinHolds(entry, origin, f.GetStamps()) && (len(names) == 0 || slices.ContainsFunc(names, lacks)) {
 				continue
 			}
-			if lags, err := catalog.Lags(r, entry, origin, f.GetStamps()); err != nil || !lags && f.GetSize() == entry.GetSize() {
+			if lags, err := catalog.Lags(r, entry, origin, f.GetStamps()); err != nil {
 				return false, err
+			} else if !lags && f.GetSize() == entry.GetSize() {
+				at[entry] = append(at[entry], origin)
 			}
 		}
-		return true, nil
+		return false, nil
 	})
+	return at, err
 }

@@ -84,6 +84,7 @@ func (s *server) listPath(ctx context.Context, typed string, req *api.ListReques
 			return p.add(func(page *api.ListResponse) { addEntry(page, s.Name, e) })
 		})
 	}
+	refused := errors.Is(err, archive.ErrInvalid) || errors.Is(err, archive.Closed{Path: path}) // a closed folder below it would leave the listing short
 	switch unproven := errors.Is(err, archive.ErrUnproven); {
 	case req.GetAllowMissing() && (unproven || errors.Is(err, archive.ErrMissing)):
 		return p.add(func(page *api.ListResponse) {
@@ -96,7 +97,7 @@ func (s *server) listPath(ctx context.Context, typed string, req *api.ListReques
 		})
 	case errors.Is(err, archive.ErrMissing):
 		return connect.NewError(connect.CodeNotFound, err)
-	case errors.Is(err, archive.ErrInvalid) && req.GetAllowRefused():
+	case refused && req.GetAllowRefused():
 		return p.add(func(page *api.ListResponse) {
 			proto.Merge(page, &api.ListResponse{Refused: map[string]string{typed: err.Error()}})
 		})

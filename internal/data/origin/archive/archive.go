@@ -31,6 +31,12 @@ var (
 	errDenied = errors.New("is closed to the origin")
 )
 
+// Closed is an errDenied that says which file or folder is closed.
+type Closed struct{ Path string }
+
+func (c Closed) Error() string { return fmt.Sprintf("%q %v", c.Path, errDenied) }
+func (Closed) Unwrap() error   { return errDenied }
+
 // NoFolder is an ErrMissing of a path whose folder is not there either, on at least one data server. A disk that leaves with its mount point,
 // as under autofs or ZFS, answers just so. Whoever has seen a file there must not take that for proof.
 type NoFolder struct {

@@ -44,7 +44,7 @@ func classify(name string, err error) error {
 	case errno == syscall.ELOOP:
 		return fmt.Errorf("%q %w: %w", name, ErrInvalid, errno)
 	case errors.Is(err, fs.ErrPermission):
-		return fmt.Errorf("%q %w: %w", name, errDenied, errno)
+		return fmt.Errorf("%w: %w", Closed{name}, errno)
 	}
 	return err
 }
