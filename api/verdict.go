@@ -2,11 +2,11 @@ package api
 
 import "fmt"
 
-// The states of a Verdict. The first three follow from the task's jobs and from the time, and only the rest are given.
+// The states of a Verdict. The first three follow from the task's jobs, the time and the judge's word, and only the rest are final.
 const (
 	VerdictPending = "pending" // its jobs have not all ended, or none has committed
 	VerdictDue     = "due"     // as a request, this says that the judge is at work
-	VerdictLapsed  = "lapsed"  // it is due, and the judge has not been heard for too long
+	VerdictLapsed  = "lapsed"  // it is due, and the judge has not been heard for too long, or has said why it cannot go on
 	VerdictPassed  = "passed"
 	VerdictRefused = "refused"
 	VerdictWaived  = "waived"
@@ -24,6 +24,10 @@ func (v *Verdict) Describe() string {
 	case VerdictPending, VerdictDue:
 		return result + " has yet to be checked by the Python session that sent it"
 	case VerdictLapsed:
+		if v.GetReason() != "" {
+			return fmt.Sprintf("%s is unchecked so far, since %s. The check is tried again: "+
+				"wait, or take it as it is with result(check=False) or `tess waive %d`", result, v.GetReason(), v.GetTask())
+		}
 		return fmt.Sprintf("%s is unchecked, since the copy of the Python session that was to check it has gone: "+
 			"call tess.map again, or take it as it is with result(check=False) or `tess waive %d`", result, v.GetTask())
 	case VerdictRefused:

@@ -49,6 +49,7 @@ type Partial struct {
 	Groups    []PartialGroup `json:"groups"`
 	Jobs      []PartialJob   `json:"jobs"`                // those of which anything is known
 	Unreached string         `json:"unreached,omitempty"` // why some finished steps could not be read
+	Unchecked string         `json:"unchecked,omitempty"` // what its verdict says against it
 }
 
 // PartialGroup is the jobs of one dataset that have the same labels.
@@ -121,6 +122,9 @@ func (c *Client) Partial(ctx context.Context, task uint64, dir string, opts Part
 	g.caches = liveness.NewClient(&http.Client{Transport: toCaches})
 
 	p := &Partial{Task: task, State: shown.GetStatus().GetState(), Globs: opts.Globs, Merge: shown.GetSpec().GetProgram().GetMerge(), Jobs: []PartialJob{}}
+	if v := shown.GetStatus().GetVerdict(); v.GetState() != api.VerdictPending && v.GetState() != api.VerdictDue {
+		p.Unchecked = v.Describe()
+	}
 	earlier, shares := g.earlier(), newShares(g.program)
 	err = inOrder(ctx, c.JobsAs(ctx, &api.JobsRequest{Task: task, WithPieces: true, WithoutInputs: true}), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetIntermediate() {

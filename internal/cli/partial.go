@@ -45,6 +45,9 @@ Run it again to add what is new. It reads the jobs' saves from the regions' cach
 		if p.Unreached != "" {
 			warn(cmd, []string{"some finished steps could not be read, and are not in the share: " + p.Unreached})
 		}
+		if p.Unchecked != "" {
+			warn(cmd, []string{p.Unchecked})
+		}
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), p)
 		}

@@ -13,7 +13,7 @@ import uproot
 from conftest import count
 
 import tess
-from tess import checking, ledger
+from tess import checking, judging, ledger, rereading
 
 pytestmark = pytest.mark.usefixtures("grid")
 LOST = "computes something else in a job than here"
@@ -39,6 +39,10 @@ def test_nothing_takes_a_refused_skim_until_it_is_waived(grid, tmp_path, monkeyp
             tess.Error, match=f"result of task {skim.id} may be wrong, .* cannot see {tmp_path}/cut.txt"
         ):
             use()
+    assert (
+        "may be wrong"
+        in subprocess.run(["tess", "partial", str(skim.id), "early"], capture_output=True, text=True).stderr
+    )
     assert skim.result(check=False) == {"read": 3800, "written": 3800}
     assert later.status()["state"] == "held" and not list(grid.parent.glob(f"{grid.name}-disk/**/refused/*"))
     subprocess.run(["tess", "waive", str(skim.id)], check=True)
@@ -72,6 +76,97 @@ print(tess.map(lambda events: tess.Sum(len(events) * cuts().get("scale", 1)), "t
             task.result()
     else:
         assert task.result() == 3800
+
+
+@pytest.mark.parametrize("is_done", [False, True])
+def test_a_key_does_not_bring_the_verdict_of_another_session(tmp_path, monkeypatch, is_done):
+    gate = tess.submit(["test", "-e", "open"], estimate="1s", final_exit=1)
+    monkeypatch.chdir(tmp_path)
+    cuts = functools.cache(lambda: {})
+
+    def start():
+        return tess.map(
+            lambda e: tess.Sum(len(e) * cuts().get("scale", 1)), "tree", key=f"map after {gate.id}", after=gate
+        )
+
+    def go():
+        with pytest.raises(tess.TaskFailed):
+            gate.wait()
+        (tmp_path / "open").touch()
+        subprocess.run(["tess", "retry", str(gate.id), "--send=open"], check=True)
+
+    first = start()
+    if is_done:
+        go()
+        assert first.result() == start().result() == 3800
+    cuts()["scale"] = 2
+    with pytest.raises(tess.TaskFailed, match=LOST):
+        second = start()
+        assert not is_done
+        go()
+        second.result()
+
+
+@pytest.mark.parametrize(("faulty", "total"), [("1", 7600), ("1 1 1", 6600), ("1 1 1", None)])
+def test_a_retrys_jobs_are_compared_with_the_files_that_it_sent(tmp_path, monkeypatch, faulty, total):
+    is_lost = total is None
+    monkeypatch.chdir(tmp_path)
+    (scales := tmp_path / "scales").write_text(faulty)
+    cuts = functools.cache(lambda: {})
+    cuts()["more"] = is_lost
+
+    def scaled(events):
+        thousand = int(events.number[0]) // 1000
+        return tess.Sum(len(events) * np.loadtxt("scales")[thousand] + cuts().get("more", 0) * (thousand > 0))
+
+    task = tess.map(scaled, "tree", send="scales", files_per_job=1, entries_per_step=500)
+    with pytest.raises(tess.TaskFailed, match="IndexError"):
+        task.result()
+    scales.write_text("2 2 2 2")
+    subprocess.run(["tess", "retry", str(task.id), "--send=scales"], check=True)
+    with pytest.raises(tess.TaskFailed, match=LOST) if is_lost else pytest.warns(match="other files"):
+        assert task.result() == total
+
+
+def test_a_module_that_the_function_imports_may_be_edited_meanwhile(tmp_path):
+    (tmp_path / "late.py").write_text("SCALE = 1")
+    script = """import pathlib, tess
+def scaled(events):
+    import late
+    return tess.Sum(len(events) * late.SCALE)
+task = tess.map(scaled, "tree")
+pathlib.Path("late.py").write_text("SCALE = 22")
+print(task.result())"""
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path) == b"3800\n"
+
+
+def test_inputs_that_are_out_of_reach_hold_a_map_only_until_they_are_back(tmp_path, monkeypatch):
+    def serving(*arguments, usual=rereading.serving):
+        if not (tmp_path / "back").exists():
+            raise tess.Error("no cache answers")
+        return usual(*arguments)
+
+    monkeypatch.setattr(rereading, "serving", serving)
+    monkeypatch.setattr(judging, "_TRIES", 1)
+    task = tess.map(count, "tree")
+    with pytest.raises(tess.TaskFailed, match=r"unchecked so far, .* no cache answers"):
+        task.result()
+    (tmp_path / "back").touch()
+    while task.status()["verdict"]["state"] in ("due", "lapsed"):
+        time.sleep(0.1)
+    assert task.result() == 3800
+
+
+def test_the_judge_loads_what_the_session_would(tmp_path):
+    pytest.importorskip("pyarrow")
+    script = """import collections, pyarrow as pa, tess
+def cutflow():
+    return collections.defaultdict(lambda: 0)
+def fn(events):
+    return cutflow(), pa.table({"jet": [{"pt": 1.0}], "at": pa.array([1], pa.timestamp("us"))})
+counts, table = tess.map(fn, "tree", columns="number", reduce=lambda a, b: a).result()
+print(counts["none"], len(table))"""
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path) == b"0 1\n"
 
 
 def test_no_output_holds_an_event_that_was_not_returned(tmp_path):

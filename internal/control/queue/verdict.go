@@ -43,6 +43,8 @@ func (all *Statuses) addVerdict(s *standing, stored *api.Verdict) error {
 		v.State = api.VerdictDue
 		if counters.GetNowMs()-max(s.GetEndedMs(), stored.GetAtMs()) > JudgeSilence.Milliseconds() {
 			v.State = api.VerdictLapsed
+		} else if stored.GetState() == api.VerdictLapsed && int(stored.GetRetries()) == len(s.GetRetries()) {
+			v.State, v.Reason = api.VerdictLapsed, stored.GetReason() // its judge is there, and cannot go on for now
 		}
 	case HasEnded(s.TaskStatus): // it has made nothing that could be wrong
 		return nil

@@ -50,6 +50,10 @@ func TestAVerdictLapsesInSilenceAndCanStillBeGiven(t *testing.T) {
 		expect(api.VerdictDue, Running, Queued)
 		m.check(judge(api.VerdictDue))
 	}
+	m.check(judge(api.VerdictLapsed))
+	expect(api.VerdictLapsed, Held, Held)
+	m.check(judge(api.VerdictDue))
+	expect(api.VerdictDue, Running, Queued)
 	pass(JudgeSilence + time.Second)
 	expect(api.VerdictLapsed, Held, Held)
 	m.check(judge(api.VerdictRefused))

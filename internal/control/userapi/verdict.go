@@ -18,8 +18,8 @@ const maxVerdicts = 200
 
 // Judge implements api.TasksHandler.
 func (svc *Service) Judge(ctx context.Context, v *api.Verdict) (*api.TaskStatus, error) {
-	if !slices.Contains([]string{api.VerdictDue, api.VerdictPassed, api.VerdictRefused, api.VerdictWaived}, v.GetState()) {
-		return nil, invalid("%.40q is not a verdict: use due, passed, refused or waived", v.GetState())
+	if !slices.Contains([]string{api.VerdictDue, api.VerdictLapsed, api.VerdictPassed, api.VerdictRefused, api.VerdictWaived}, v.GetState()) {
+		return nil, invalid("%.40q is not a verdict: use due, lapsed, passed, refused or waived", v.GetState())
 	}
 	if longest := 64 << 10; len(v.GetReason()) > longest {
 		return nil, invalid("a verdict's reason has at most %d bytes", longest)

@@ -19,6 +19,7 @@ import copy
 import functools
 import importlib
 import math
+import mmap
 import os
 import pickle
 import re
@@ -156,6 +157,8 @@ class Caller:
         self._has_with, self._send, self._env = has_with, sent.plan.layout.sent, env
         self.variables, self.classes, self._own = sent.variables, sent.classes, {*sent.plan.sources, "__main__"}
         self._working, self._names = os.getcwd(), set(os.listdir())
+        self._sources = [one.file for one in sent.plan.sources.values() if one.file]
+        self.has_passed = mmap.mmap(-1, 1)  # whether its judge has passed the map; all its forks share this
 
     def leave_fork(
         self, work: parcel.Work, members: dict[str, bytes], check: bool | float, serve: Callable[..., object]
@@ -164,7 +167,8 @@ class Caller:
         self.writes = work.writes
         self._work, self._members, self._seconds, self._insists = work, members, seconds_of(check), check is not True
         try:
-            self._files = SentFiles(self._send)
+            self._files = SentFiles(self._send, self._sources)
+            loading.note_functions(self._own)
             with sending.lock:
                 return forks.leave(serve)
         except (OSError, forks.Failed) as error:
@@ -180,14 +184,16 @@ class Caller:
         """Return the paths that the jobs lacked, but for those that have come into the working folder since."""
         return list(filter(self._is_older, ledger.unseen(lacks)))
 
-    def compare(self, task: int, jobs: Mapping[int, Mapping[str, Any]], evidence: Evidence) -> Verdict:
-        """`jobs` has those of the witnesses, as a manifest lists them."""
+    def compare(
+        self, task: int, jobs: Mapping[int, Mapping[str, Any]], evidence: Evidence, is_resent: bool = False
+    ) -> Verdict:
+        """`jobs` has those of the witnesses, as a manifest lists them. If a retry gave them new files, so are ours."""
         if not (witnesses := evidence.witnesses):  # the function was never called
             return Verdict()
         needed = list({id(one): one for one in (witnesses[0], witness.longest(witnesses))}.values())
         further = [one for one in witnesses if one not in needed and one.seconds <= self._seconds]
         later = [path for path in ledger.unseen(evidence.lacks) if not self._is_older(path)]
-        self._changed = [*self._files.changed(), *later]
+        self._changed = [*self._files.changed(is_resent), *later]
         try:
             with rereading.serving(task, self._has_with) as self._inputs:
                 chosen = [self._inputs.locate(one, jobs[one.job], self._work) for one in (*needed, *further)]

@@ -2,18 +2,19 @@
 
 The judge is a fork of the session as it was when it sent the function, and it outlives that session. It waits until the
 jobs have ended, fetches their records, and holds them against the session: see checking.py. Whatever keeps it from
-finishing, no map passes unchecked. It either refuses with the cause or says nothing, and then the verdict lapses.
+finishing, no map passes unchecked. It refuses with the cause, or lets the verdict lapse if the cause may pass.
 """
 
 import json
 import os
 import tempfile
 import time
+from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from tess import checking, forks, results, schemas, skims
+from tess import checking, forks, loading, results, schemas, skims
 from tess.command import Error, Unavailable, run
 from tess.task import result_names
 from tess.witness import Evidence
@@ -27,9 +28,8 @@ _TRIES = 3  # at reading the inputs
 
 def attend(caller: checking.Caller, task: int, session: int) -> None:
     """Return once the task has its last verdict, or is unlikely to need another."""
-    submitted, active = None, time.monotonic()
+    submitted, active, patience = None, time.monotonic(), _FOR_GRID
     while True:
-        patience = _FOR_GRID
         try:
             status = json.loads(run("judge", str(task)))
             if (submitted := submitted or status["submitted_ms"]) != status["submitted_ms"]:
@@ -76,15 +76,33 @@ def _give(task: int, retries: int, caller: checking.Caller) -> Any:
             return run("status", "--json", str(task))
 
     with forks.every(_BEAT, lambda: tell("due")):
-        try:
-            found = _find(task, caller)
-        except Unavailable:
-            raise
-        except Exception as error:  # from any class that the records have
-            found = checking.Verdict(unmade=f"its records could not be read: {error}")
+        found = _finding(task, caller)
+    if found.is_unread:  # which says nothing of the outputs, so it is tried again
+        return json.loads(tell("lapsed", found.unmade))
+    if refusal := _refusal(found):
+        return json.loads(tell("refused", refusal))
+    caller.has_passed[0] = True
+    return json.loads(tell("passed", found.doubt))
+
+
+def _finding(task: int, caller: checking.Caller) -> checking.Verdict:
+    try:
+        return _find(task, caller)
+    except Unavailable:
+        raise
+    except Exception as error:  # from any class that the records have
+        may_pass = isinstance(error, Error | OSError) and not isinstance(error, loading.NoData)
+        return checking.Verdict(unmade=f"its records could not be read: {error}", is_unread=may_pass)
+
+
+def _refusal(found: checking.Verdict) -> str:
     unmade = found.unmade and f"it could not be checked: {found.unmade}. If that cannot be helped, use check=False"
-    refusal = found.wrong or found.kept or unmade
-    return json.loads(tell("refused", refusal) if refusal else tell("passed", found.doubt))
+    return found.wrong or found.kept or unmade
+
+
+def objection(caller: checking.Caller, task: int) -> str:
+    """Say why this session would not have passed a task that the judge of another, with the same key, may have."""
+    return "" if caller.has_passed[0] else _refusal(_finding(task, caller))
 
 
 def has_no_record(error: Error) -> bool:
@@ -93,7 +111,8 @@ def has_no_record(error: Error) -> bool:
 
 
 def _find(task: int, caller: checking.Caller) -> checking.Verdict:
-    evidence, shapes = Evidence(), dict[str, dict[frozenset[skims.Shape], str]]()
+    evidence, by_files = Evidence(), defaultdict[str, Evidence](Evidence)
+    shapes = dict[str, dict[frozenset[skims.Shape], str]]()
     with tempfile.TemporaryDirectory() as folder:
         try:
             run("get", "--partial", "--allow-equal-inputs", f"--glob={skims.RECORD}", "--", str(task), folder)
@@ -109,14 +128,20 @@ def _find(task: int, caller: checking.Caller) -> checking.Verdict:
                 results.parts(path, caller.classes, own := Evidence())
                 own.witnesses = [one._replace(job=job["job"]) for one in own.witnesses]
                 evidence.add(own)
+                by_files[job["sent"]].add(own)
                 shapes.setdefault(sample, {}).setdefault(frozenset(own.shapes), f"{task}.{job['job']}")
     if wrong := checking.lacking(evidence, caller.unseen(evidence.lacks), caller.variables):
         return checking.Verdict(wrong)
     for wrong in filter(None, (schemas.difference(caller.writes, some) for some in shapes.values())):
         return checking.Verdict(wrong)
-    jobs = {job["job"]: job for job in manifest["jobs"]}
-    for turn in range(_TRIES):
-        time.sleep(turn * _LONGEST_PAUSE)
-        if not (found := caller.compare(task, jobs, evidence)).is_unread:
-            break
-    return found._replace(doubt="; ".join(sorted({*evidence.gaps, found.doubt} - {""})))
+    jobs, doubts = {job["job"]: job for job in manifest["jobs"]}, set(evidence.gaps)
+    first = {code["sent"] for code in manifest["code"] if code["task"] == task}
+    for sent, some in by_files.items():
+        for turn in range(_TRIES):
+            time.sleep(turn * _LONGEST_PAUSE)
+            if not (found := caller.compare(task, jobs, some, sent not in first)).is_unread:
+                break
+        if _refusal(found):
+            return found
+        doubts.add(found.doubt)
+    return checking.Verdict(doubt="; ".join(sorted(doubts - {""})))

@@ -17,7 +17,7 @@ import pickle
 import re
 import sys
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, ClassVar
 
@@ -43,7 +43,10 @@ _MAKERS = {
         r"DataFrame|Series|\w*Index|\w+Dtype|\w+Array|Categorical|\w*BlockManager|_\w*unpickle\w*|_new_\w+|Timestamp|"
         "Timedelta|Period|Interval|Nano|Micro|Milli|Second|Minute|Hour|Day|Week|MonthBegin|MonthEnd"
     ),
-    r"pyarrow\.lib": r"_restore_array|_reconstruct_\w+|py_buffer|type_for_alias|chunked_array|schema|field|\w*list_",
+    r"pyarrow\.lib": (
+        r"_restore_array|_reconstruct_\w+|py_buffer|type_for_alias|chunked_array|schema|field|\w*list_|large_list|"
+        r"struct|map_|dictionary|timestamp|duration|binary|decimal\d+"
+    ),
     "zoneinfo|pytz": "ZoneInfo|_p|_UTC",
     r"coffea\.processor\.accumulator": r"\w+_accumulator",
     r"sklearn\.tree\._tree": "Tree",
@@ -108,6 +111,13 @@ def _nested(code: CodeType) -> Iterator[CodeType]:
     yield code
     for inner in code.co_consts:
         yield from _nested(inner) if type(inner) is CodeType else ()
+
+
+def note_functions(own: Container[str]) -> None:
+    """Keep the code of the session's functions for a fork, whose collector does not list what it has inherited."""
+    for one in gc.get_objects():
+        if type(one) is FunctionType and type(module := one.__globals__.get("__name__")) is str and module in own:
+            modules.sent.setdefault(module, set()).add(one.__code__)
 
 
 def _is_maker(module: str, name: str) -> bool:

@@ -5,17 +5,19 @@ import json
 import math
 import os
 import tempfile
+import threading
 import time
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from multiprocessing.connection import Connection
 from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
-from tess import checking, chunk, joins, judging, ledger, parcel, skims
-from tess.command import Error, Refusal, Unchecked, UsageError, run
+from tess import checking, chunk, forks, joins, judging, ledger, parcel, skims
+from tess.command import Error, Refusal, Unavailable, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.partial import ADDS, Gleanings
 from tess.results import parts
@@ -38,7 +40,9 @@ MOST_COLUMN_BYTES = 64 << 10
 _classes: dict[int, dict[str, type]] = {}
 _callers: dict[int, checking.Caller] = {}
 _gleanings: dict[int, Gleanings] = {}
+_objectors: dict[int, Connection] = {}  # a fork for each map with a key, until it has had no objection
 _submitted: dict[int, int] = {}  # tells the task of those from one of the same number on a new grid
+_hearing = threading.Lock()
 
 
 @dataclass
@@ -100,7 +104,7 @@ class MapTask(Task, Generic[T]):
         if not self._joining.is_known:
             submitted = self.status()["submitted_ms"]
             if _submitted.get(self.id) != submitted:
-                for kept in (_classes, _callers, _gleanings):
+                for kept in (_classes, _callers, _gleanings, _objectors):
                     kept.pop(self.id, None)
             _submitted[self.id], self._joining.is_known = submitted, True
 
@@ -195,6 +199,8 @@ class MapTask(Task, Generic[T]):
                 raise
             return {name: one.value for name, one in self._glean(None)[1].items() if one.value is not None}
         self._forget_namesake()
+        if check:
+            _hear_objector(self.id)
         joins_here = self._joining.by_rules and self.status()["total"] <= MOST_JOINED
         if not joins_here and self.last_id != self.final_id:  # which has just submitted the merge
             self._wait(_left(timeout, start), False, None)
@@ -234,6 +240,19 @@ class MapTask(Task, Generic[T]):
         if gaps := "; ".join(sorted(evidence.gaps - {""})):
             warnings.warn(f"the result of task {self.id} is unchecked: {gaps}", Unchecked, stacklevel=3)
         return results
+
+
+def _hear_objector(task: int) -> None:
+    """A key may have named a task that another session has passed, which had other files and settings than this one."""
+    if (objector := _objectors.get(task)) and Task(task).status().get("verdict", {}).get("state") == "passed":
+        try:
+            with _hearing:
+                wrong = forks.ask(objector, (task,))
+        except forks.Failed as error:
+            wrong = f"it could not be checked: the copy of this session {error}"
+        if wrong:
+            raise TaskFailed(f"the result of task {task} may be wrong, since {wrong}")
+        _objectors.pop(task, None)
 
 
 def _left(timeout: float | None, start: float) -> float | None:
@@ -380,10 +399,14 @@ def map(
         task = submit(
             [python, parcel.NAME, "map", record, "{input}", "{first}", "{last}", *about], **cast(Options, given)
         )
+    _objectors.pop(task.id, None)  # of a namesake on another grid
     if is_checked:
         try:
             with caller.leave_fork(work, members, check, functools.partial(judging.attend, caller)) as judge:
                 judge.send((task.id, os.getpid()))
+            if "key" in options:
+                objector = functools.partial(judging.objection, caller)
+                _objectors[task.id] = caller.leave_fork(work, members, check, objector)
         except BaseException:  # nobody could use its outputs
             if "key" not in options:  # or it may be an earlier call's
                 with suppress(Error):
@@ -394,6 +417,9 @@ def map(
         _submitted[task.id] = (status := task.status())["submitted_ms"]
         if is_checked:  # with key=, the task may be one whose judge has gone
             judging.revive(status)
+    if is_checked:
+        with suppress(Unavailable):  # a later task would take an earlier call's outputs at once
+            _hear_objector(task.id)
     needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery
     needs |= {"key": options["key"] + " reduce"} if "key" in options else {}
     joining = _Joining(record, reduce is None, cast(Needs, needs), is_known=True)

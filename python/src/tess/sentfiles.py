@@ -18,20 +18,23 @@ def _stamps(sent: Iterable[str]) -> dict[str, tuple[int, int]]:
 
 
 class SentFiles:
-    def __init__(self, sent: Iterable[str]) -> None:
-        self._sent, self._kept, room = list(sent), dict[str, bytes](), _MOST_KEPT
+    def __init__(self, sent: Iterable[str], sources: Iterable[str]) -> None:
+        """`sources` has the files of own modules, which the function may import only when it is called."""
+        self._sources = set(sources)
+        self._sent, self._kept, room = [*sent, *self._sources], dict[str, bytes](), _MOST_KEPT
         self._stamps = _stamps(self._sent)
         for path in sorted(self._stamps, key=self._stamps.__getitem__):
             if (room := room - self._stamps[path][0]) >= 0:
                 self._kept[path] = Path(path).read_bytes()
 
-    def changed(self) -> list[str]:
-        """Return those that have come, gone or changed."""
+    def changed(self, is_resent: bool = False) -> list[str]:
+        """Return those that have come, gone or changed. A retry may have sent any again, but for the modules."""
         now, changed = _stamps(self._sent), set[str]()
         for path, data in self._kept.items():  # two writes may leave a file with one date
             with suppress(OSError):
                 changed.update([path] * (now.get(path) == self._stamps[path] and Path(path).read_bytes() != data))
-        return sorted(changed | {path for path, _ in now.items() ^ self._stamps.items()})
+        changed |= {path for path, _ in now.items() ^ self._stamps.items()}
+        return sorted(changed & self._sources if is_resent else changed)
 
     def lost(self, changed: Iterable[str]) -> list[str]:
         return [path for path in changed if path in self._stamps and path not in self._kept]
