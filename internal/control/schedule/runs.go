@@ -17,6 +17,7 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 		l.Starved = 0
 	}
 	returns := g.Returns(j, p)
+	j.Starts()
 	if first, end := s.matcher.Cut(j, p); first != j.ID.Piece || end != j.End {
 		j = s.split(j, first, end, r)
 	}

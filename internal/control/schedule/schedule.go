@@ -164,7 +164,7 @@ func (s *Scheduler) Plan() (orders []Orders, more bool) {
 	more = s.advanceSweep() || more
 	orders = s.stager.Stage(s.ahead.Plan)
 	stirred := slices.ContainsFunc(s.state.Regions, func(r *state.Region) bool { return r.Stirred != [state.Tiers]bool{} })
-	return orders, more || stirred || len(s.sweep.runs) > 0
+	return orders, more || s.stager.Greeting() || stirred || len(s.sweep.runs) > 0
 }
 
 // Ahead is the part that is told of past use, new datasets and users' requests, for idle links to go by.

@@ -176,3 +176,35 @@ func TestAShortTaskOfOverTwentyJobsIsNotLastOnTheLink(t *testing.T) {
 		t.Errorf("staged %v", landed)
 	}
 }
+
+func TestSmallTasksWhoseInputsNeverComeDoNotHideTheirOwnersOthers(t *testing.T) {
+	g := newRig(t, Config{Window: 100, Links: links()})
+	g.hold("a")
+	g.join(Machine{Resources: Resources{Cores: 16}, Region: "a"})
+	for i := range uint64(300) {
+		g.submit(Task{User: "u"}, cold(10*i+1, 3, 100)...)
+	}
+	g.pass(2)
+	g.submit(Task{User: "u"}, many(16, Job{})...)
+	if bound := g.pass(2 * lease); len(bound) != 16 || len(g.state.Window) > 100+chunk {
+		t.Errorf("%d of 16 jobs have started, and the window holds %d", len(bound), len(g.state.Window))
+	}
+	g.audit()
+}
+
+func TestInputsLeaveARegionWhoseOnlyMachineForThemIsBusy(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a", 1)
+	g.hold("b")
+	g.join(Machine{Resources: Resources{Cores: 1, Disk: 100 * gib}, Region: "a"})
+	g.submit(Task{User: "ann"}, Job{Estimate: 1e5})
+	g.match()
+	g.join(Machine{Resources: Resources{Cores: 8, Disk: gib}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 1, Disk: 100 * gib}, Region: "b"})
+	j := reading(1)
+	j.Needs.Disk = 50 * gib
+	g.submit(Task{User: "bob"}, j)
+	if g.pass(12 * lease); !slices.Equal(g.ordered("b"), []uint64{1}) {
+		t.Error("its input is not sent to the idle machine")
+	}
+}

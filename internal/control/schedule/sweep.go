@@ -105,9 +105,7 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 }
 
 func (s *Scheduler) reviewJob(j *state.Job) {
-	if s.state.Unfit(j) > graceLeases*s.state.Config.Lease && j.MayGoBack() { // by then a region that is cut off has had its stock set aside
-		s.drop(j)
-		s.state.Park(j)
+	if s.givesUpPlace(j) {
 		return
 	}
 	if s.state.Fear(j); math.Abs(s.state.Expected(j)/float64(j.Length)-1) > 0.02 || s.state.OutOfDate(j) {

@@ -122,7 +122,7 @@ func (s *Scheduler) find(id JobID, test func(*state.Job) bool) *state.Job {
 // fill tops the window up, evens out its users' parts, and reports whether more is to come.
 func (s *Scheduler) fill() (more bool) {
 	g := s.state
-	limit := max(g.Config.Window, min(windowPerCore*g.Cores, maxWindow)) * state.LightJob
+	limit := s.mostLoad()
 	enough := max(g.Config.Window, len(g.Window)) + chunksToGrow*chunk
 	for _, r := range g.Regions {
 		enough += r.Cores - r.Busy
@@ -137,29 +137,57 @@ func (s *Scheduler) fill() (more bool) {
 		if !ok {
 			return more
 		}
-		s.read(claim, limit)
+		s.read(claim)
 		for owed := g.Load() - before; owed > 0; {
 			j := claim.Payment()
 			if j == nil {
 				break
 			}
 			owed -= j.Weight()
-			s.drop(j)
-			g.Postpone(j.Feed, j.Span())
+			s.putBack(j)
 		}
 	}
 	return true
 }
 
+func (s *Scheduler) mostLoad() int {
+	return max(s.state.Config.Window, min(windowPerCore*s.state.Cores, maxWindow)) * state.LightJob
+}
+
+// putBack has a job leave the window, to be read again after its task's others.
+func (s *Scheduler) putBack(j *state.Job) {
+	s.state.Postpone(j.Feed, j.Span())
+	s.drop(j)
+}
+
+// givesUpPlace takes j out of the window if no pilot suits it, or it keeps out a job that might start, and reports that.
+func (s *Scheduler) givesUpPlace(j *state.Job) bool {
+	g := s.state
+	if g.Unfit(j) > graceLeases*g.Config.Lease && j.MayGoBack() { // by then a region that is cut off has had its stock set aside
+		s.drop(j)
+		g.Park(j)
+		return true
+	}
+	if g.Load() < s.mostLoad() {
+		return false
+	}
+	claim, ok := g.Successor(j)
+	if ok {
+		s.putBack(j)
+		s.read(claim)
+	}
+	return ok
+}
+
 // read sorts the jobs of a claim's span. Those of its own feed enter the window as far as it has room.
-func (s *Scheduler) read(c state.Claim, limit int) {
+func (s *Scheduler) read(c state.Claim) {
 	g, t, until, found := s.state, c.Task, s.state.Load()+c.Room, false
 	for _, j := range g.Queue.Waiting(t.ID, c.From, c.To) {
 		if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *state.Job) bool { return overlaps(o, j) }) != nil {
 			continue
 		}
 		own := g.Feed(t, j.Needs)
-		if len(own.Class.Shapes) == 0 || own != c.Feed && g.Load() >= limit {
+		if len(own.Class.Shapes) == 0 || own != c.Feed && g.Load() >= s.mostLoad() {
 			g.Postpone(own, state.Span{Task: t, From: j.ID.Job, To: j.ID.Job + 1})
 		} else if !g.ParkUnit(t, own, j) {
 			if found = found || own == c.Feed; own == c.Feed && g.Load() >= until {

@@ -110,6 +110,13 @@ func (p *Stager) awaitsWayOut(j *state.Job, r *state.Region) bool {
 	return sp.Choked && sp.Lack == 0 && p.Pressure(j) < p.Weights.Critical*p.Plan.LinkBound && p.HasPilotFor(j, r)
 }
 
+// stranded reports whether j has long waited for one of its home's few machines that suit it, beside idle ones in another region.
+// The plan cannot see that, since its home has cores to spare.
+func (p *Stager) stranded(j *state.Job) bool {
+	return j.Home != nil && j.Home.Idle() >= 0 && p.Now-j.Entered > patientLeases*p.Config.Lease && !p.FitsIdle(j, j.Home) &&
+		slices.ContainsFunc(p.Regions, func(r *state.Region) bool { return p.mayStage(j, r) && p.FitsIdle(j, r) })
+}
+
 // scatters reports whether j can be cut between its inputs.
 func scatters(j *state.Job) bool {
 	return j.Divisible() && len(j.Inputs) > 1 && j.Stride() <= j.Inputs[0].End-j.Inputs[0].First && j.Inputs[0].End != j.Inputs[1].End && j.CutFrom <= j.Inputs[0].End

@@ -161,6 +161,7 @@ func (p *Stager) ReviewJob(j *state.Job) {
 	p.considerStreaming(j)
 	p.considerDue(j)
 	p.claimRoom(j)
+	j.Stranded = p.stranded(j)
 	for i := 0; yielded && i < len(j.Inputs); i++ {
 		p.keep(j.Inputs[i].File, 0)
 	}

@@ -53,7 +53,7 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			continue
 		}
 		wait := state.Never
-		if j.Home != nil && j.Home.Cores > 0 && p.Now-j.Entered < p.Overdue() {
+		if j.Home != nil && j.Home.Cores > 0 && p.Now-j.Entered < p.Overdue() && !j.Stranded {
 			wait = p.WaitAtHome(j)
 		}
 		if wait == 0 {

@@ -15,7 +15,8 @@ type feed struct {
 	runnable bool   // it is counted in Grid.runnable
 	windowed int    // all its jobs there, also those that its part leaves out
 	outside  int
-	placed   int // of those in the window, the ones that have a home
+	lively   []*Lot // the newest last
+	placed   int    // of those in the window, the ones that have a home
 	running  int
 }
 

@@ -132,6 +132,7 @@ type placement struct {
 	Through   int64    // bytes of that region's caches that are set aside for it to pass through
 	Scattered bool     // no region holds all its inputs, but each step could run somewhere
 	Due       *Region  // whose link is to complete its inputs, whatever they are worth
+	Stranded  bool     // the slots that are idle in its home do not fit it, and some elsewhere do
 	Deferred  bool     // every region would have to fetch some of its inputs again, and none can afford that
 
 	choked  bool         // in some region

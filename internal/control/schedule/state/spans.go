@@ -18,6 +18,8 @@ type Lot struct {
 	each    float64 // the core-seconds that one is expected to take; 0 is unknown
 	least   demand  // of those that are parked
 	inTask  int
+	started bool // one of its jobs has
+	lively  bool // it is among its feed's
 }
 
 type lotKey struct {
@@ -122,6 +124,9 @@ func (l *Lot) cheapest() *Job {
 // Postpone leaves jobs outside the window until f's turn comes.
 func (s *Grid) Postpone(f *feed, sp Span) {
 	l := s.lot(sp.Task, f)
+	if len(l.inside)+len(l.spans) == 0 {
+		l.enliven()
+	}
 	switch last := len(l.spans) - 1; {
 	case last >= 0 && l.spans[last].To == sp.From:
 		l.spans[last].To = sp.To
