@@ -37,12 +37,13 @@ type part struct {
 	parent     *part
 	lot        *Lot // if it is one
 	load, jobs int
-	boost      int  // how many times an equal part it may have
-	margin     int  // the load that each child may keep, however little another has
-	small      bool // it is read before its siblings
-	shut       bool // it is not to be read
-	queued     bool // in division.uneven
-	serial     uint64
+	boost      int     // how many times an equal part it may have
+	margin     int     // the load that each child may keep, however little another has
+	small      bool    // it is read before its siblings
+	shut       bool    // it is not to be read
+	queued     bool    // in division.uneven
+	width      int     // the cores of the jobs that it would read next
+	serial     uint64  // for a user or a feed, of its last read
 	poor       poorest // the children that have jobs to be read
 	rich       richest // and those that have some in the window
 	at         [2]int  // in its parent's, from 1
@@ -78,6 +79,9 @@ func (p *part) gap() int {
 // reorder takes word that p has changed, and with it all above it.
 func (s *Grid) reorder(p *part) {
 	for ; p != nil; p = p.parent {
+		if len(p.poor) > 0 {
+			p.width = p.poor[0].width
+		}
 		if p.lot == nil && !p.queued && p.gap() > 0 {
 			p.queued, s.uneven = true, append(s.uneven, p)
 		}
@@ -143,6 +147,8 @@ func (s *Grid) NextClaim(free, most int, scansFirst bool) (c Claim, ok bool) {
 		most = min(most, c.Room/LightJob+1)
 	}
 	l := from.next()
+	s.Serial++
+	l.feed.serial, l.feed.parent.serial = s.Serial, s.Serial
 	c.Span, c.Feed = s.take(l, uint32(most)), l.feed
 	return c, true
 }
@@ -192,7 +198,8 @@ func (s *Grid) Upcoming(users int, n uint32) (spans []Span) {
 	return spans
 }
 
-// poorest is a heap. Small tasks come first, oldest first, so that each enters whole.
+// poorest is a heap. Small tasks come first, oldest first, so that each enters whole. Of parts that have as much, wide jobs come first,
+// since an idle grid takes what is read as it comes, and would later have to drain machines for them. Others take turns.
 type poorest []*part
 
 func (h poorest) Len() int { return len(h) }
@@ -204,7 +211,7 @@ func (h poorest) Less(a, b int) bool {
 	} else if !p.small && p.held() != q.held() {
 		return p.held() < q.held()
 	}
-	return p.serial < q.serial
+	return p.width > q.width || p.width == q.width && p.serial < q.serial
 }
 
 func (h poorest) Swap(a, b int) { swap(h, 0, a, b) }

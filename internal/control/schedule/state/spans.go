@@ -58,6 +58,7 @@ func (s *Grid) lot(t *Task, f *feed) *Lot {
 	if l == nil {
 		l = &Lot{part: s.newPart(&f.part), lotKey: key, inTask: len(t.lots)}
 		l.lot, l.small, s.lots[key], t.lots = l, t.Small(), l, append(t.lots, l)
+		l.width = f.Class.Slot.Cores
 		s.follow(l)
 	}
 	return l
