@@ -21,3 +21,15 @@ func TestAJobOfStepsNeedsTheTimeOfOne(t *testing.T) {
 		}
 	}
 }
+
+// Bug 6806.
+func TestAJobThatItsPilotSavesDoesNotNeedAllItsTimeOfOne(t *testing.T) {
+	for autoSave, want := range map[bool]float64{false: 600, true: 0} {
+		info := &queue.Info{Spec: &api.TaskSpec{Program: &api.Program{Command: []string{"a"}, AutoSave: autoSave}, Needs: &api.Needs{TimeS: 600}}}
+		j := queue.NewJob(info, &queue.Plan{}, nil)
+		j.Task = &queue.Header{Info: info}
+		if got := unit(1, j.Piece(0, 1)).Needs.Time; got != want {
+			t.Errorf("with --auto-save %v it needs %v", autoSave, got)
+		}
+	}
+}

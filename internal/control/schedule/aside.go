@@ -201,7 +201,7 @@ func (ss *Stocks) releaseForIdle(st *stock) {
 	for n := len(st.aside) - 1; n >= 0 && idle > ss.released; n-- {
 		switch a := st.aside[n]; {
 		case !ss.holds(a) || misfits[a.Task] == chunk || ss.leads(st, a):
-		case ss.fitsIdle(a.Job) || dry && g.Supplied(a.Job):
+		case ss.fitsIdle(*a.Job) || dry && g.Supplied(a.Job):
 			ss.release(a)
 		default:
 			misfits[a.Task]++
@@ -211,7 +211,10 @@ func (ss *Stocks) releaseForIdle(st *stock) {
 	st.sorted = len(st.aside)
 }
 
-func (ss *Stocks) fitsIdle(j *state.Job) bool {
+// fitsIdle leaves out the machines that a job would rather wait for, since that wait begins only in the window.
+func (ss *Stocks) fitsIdle(a state.Job) bool {
+	j := &a
+	j.Image, j.Avoid, j.Outgrew = "", nil, 0
 	return slices.ContainsFunc(ss.s.state.Regions, func(r *state.Region) bool { return ss.s.state.FitsIdle(j, r) })
 }
 

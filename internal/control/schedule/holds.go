@@ -16,7 +16,7 @@ import (
 // So a hold takes no more from others than a job of that length would. Only the leader's memory has it.
 
 const (
-	longestHold = 3600 // api.LongestHold, in seconds
+	longestHold = state.LongestHold
 	keptTime    = 10
 )
 
@@ -85,7 +85,9 @@ func (s *Scheduler) mostHeld(h *holder) int {
 	return min(h.terms.HoldSlots, s.state.MostRunning(h.user))
 }
 
-func (h *holder) end(one hold) float64 { return min(one.since+h.terms.HoldS, one.won+longestHold) }
+func (h *holder) end(one hold) float64 {
+	return min(one.since+h.terms.HoldS, one.won+longestHold)
+}
 
 func (s *Scheduler) occupyHeld(one hold, times int) {
 	one.pilot.Occupy(one.job, times)

@@ -208,3 +208,38 @@ func TestInputsLeaveARegionWhoseOnlyMachineForThemIsBusy(t *testing.T) {
 		t.Error("its input is not sent to the idle machine")
 	}
 }
+
+func TestAReservedPilotTakesShortJobsWhateverKeepsItFromMakingRoom(t *testing.T) {
+	for name, c := range map[string]struct{ long, wide Resources }{
+		"cores": {Resources{Cores: 1}, Resources{Cores: 4}},
+		"disk":  {Resources{Disk: 6 * gib}, Resources{Disk: 6 * gib}},
+	} {
+		g := newRig(t, Config{})
+		g.join(Machine{Resources: Resources{Cores: 4, Disk: 10 * gib}, Region: "a"})
+		g.submit(Task{User: "ann"}, Job{Needs: Needs{Resources: c.long}, Estimate: 4000})
+		g.match()
+		wide := g.submit(Task{User: "bob"}, Job{Needs: Needs{Resources: c.wide}, Estimate: 10})
+		g.pass(2)
+		short := g.submit(Task{User: "cy"}, Job{Estimate: 10})
+		long := g.submit(Task{User: "cy"}, Job{Estimate: 1e5})
+		if g.pass(2); g.tasks[wide].Waiting[0].Reserved == nil || g.HasWaiting(short) || !g.HasWaiting(long) {
+			t.Errorf("%s: the pilot runs %v", name, g.running)
+		}
+	}
+}
+
+func TestAReservedPilotIsNotLeftIdleByAJobThatWasWronglyThoughtShort(t *testing.T) {
+	g := newRig(t, Config{})
+	g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
+	g.submit(Task{User: "ann"}, Job{Estimate: 1000})
+	g.match()
+	g.submit(Task{User: "bob"}, Job{Needs: Needs{Resources: Resources{Cores: 4}}, Estimate: 10})
+	g.pass(2)
+	g.submit(Task{User: "cy"}, Job{Estimate: 10})
+	g.letPass(16)
+	g.finish(1000)
+	short := g.submit(Task{User: "dee"}, Job{Estimate: 10})
+	if g.letPass(2); len(g.running) != 2 || g.HasWaiting(short) {
+		t.Errorf("the pilot runs %v", g.running)
+	}
+}

@@ -43,7 +43,7 @@ func (m *Matcher) chooseReserved(p *state.Pilot, t state.Tier) *state.Job {
 		return nil
 	}
 	wait := m.RoomIn(p, j)
-	endsFirst := func(k *state.Job) bool { return 2*float64(k.Feared) < wait && m.Takes(p, k) }
+	endsFirst := func(k *state.Job) bool { return k.EndsWithin(wait) && m.Takes(p, k) }
 	q := &state.Query{Free: p.Free, Spare: p.Free, Shape: p.Shape, User: p.Only, Takes: endsFirst, Choosy: true, Most: mostBackfills}
 	q.Free.Band = m.PilotBand(p)
 	return b.First(q)

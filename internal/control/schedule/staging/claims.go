@@ -88,7 +88,7 @@ func (p *Stager) beginPinning(j *state.Job, r *state.Region) {
 	}
 	var runs []state.Ending
 	for _, v := range p.Running {
-		if v.Job.RanIn == r && v.Started <= r.PinSince {
+		if v.Job.RanIn == r && (v.Started <= r.PinSince || p.Overran(v)) {
 			runs = append(runs, state.Ending{Job: v.Job, Left: v.Left})
 		}
 	}
@@ -105,7 +105,7 @@ func (p *Stager) pinning(r *state.Region) bool {
 
 // delaysPinning reports whether j would take room that is being gathered for a larger job.
 func (p *Stager) delaysPinning(j *state.Job, r *state.Region) bool {
-	if !p.pinning(r) || r.Busy == 0 || j.Wants >= r.Pinning.Wants || p.Now+2*float64(j.Feared) < r.PinnedBy {
+	if !p.pinning(r) || r.Busy == 0 || j.Wants >= r.Pinning.Wants || j.EndsWithin(r.PinnedBy-p.Now) {
 		return false
 	}
 	return slices.ContainsFunc(j.Inputs, func(in state.Input) bool { return in.File.Size > 0 && !in.File.Find(r).Pinned() })

@@ -22,12 +22,12 @@ func (s *Grid) MakesRoom(p *Pilot, j *Job) bool {
 	return s.RoomIn(p, j) <= max(s.Length/2, (s.Now-j.Overtaken)/4)
 }
 
-// RoomIn is how long p would need to make room for j. Jobs that it took while it did so count for nothing, so that they never let in more.
+// RoomIn is how long p would need to make room for j. Jobs that it took while it did so count for nothing until they overrun, or each would let in more.
 func (s *Grid) RoomIn(p *Pilot, j *Job) float64 {
 	runs := make([]Ending, 0, 16)
 	for _, v := range p.Runs {
 		left := v.Left
-		if p.Reserved == j && p.backfills(v) || s.MayLeave(v) && s.Width(v.Job) < s.Width(j) {
+		if p.Reserved == j && p.backfills(v) && !s.Overran(v) || s.MayLeave(v) && s.Width(v.Job) < s.Width(j) {
 			left = 0
 		} else if v.Job.Divisible() && !v.Job.Express { // it would be trimmed
 			left /= float64(max(v.Job.End, v.Step+1) - v.Step)
@@ -35,14 +35,27 @@ func (s *Grid) RoomIn(p *Pilot, j *Job) float64 {
 		runs = append(runs, Ending{v.Job, left})
 	}
 	free := p.Free.Resources
-	if j.Need.Slot().Within(free.Slot()) {
+	if j.Need.Within(free) {
 		return 0
 	}
-	return Until(runs, func(ended *Job) bool {
-		free = free.Plus(1, ended.Need.Slot())
-		return j.Need.Slot().Within(free.Slot())
+	wait := Until(runs, func(ended *Job) bool {
+		free = free.Plus(1, ended.Need.Resources)
+		return j.Need.Within(free)
 	})
+	if free.Cores < j.Need.Cores { // the rest are held for a pool
+		return max(wait, LongestHold)
+	}
+	return wait
 }
+
+// LongestHold is api.LongestHold, in seconds.
+const LongestHold = 3600
+
+// EndsWithin reports whether j may start in room that another job will need after so long.
+func (j *Job) EndsWithin(seconds float64) bool { return 2*float64(j.Feared) < seconds }
+
+// Overran reports whether v has taken longer than EndsWithin allowed for.
+func (s *Grid) Overran(v *Run) bool { return v.Job.EndsWithin(s.Now - v.Started) }
 
 // An Ending is a running job, and how long it has left.
 type Ending struct {

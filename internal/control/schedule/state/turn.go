@@ -188,7 +188,8 @@ func (s *Grid) overdrawn(u *User) bool {
 
 // Jumps reports whether j, which is to start from its board in r, would take a turn that its user's lead does not pay for.
 func (s *Grid) Jumps(j *Job, r *Region) bool {
-	return s.Planned() && j.Spots[r.Index].Lane.Seat.Board.Tier() == TurnTier && !s.InTurn(j.Task) && s.overdrawn(j.Task.Owner)
+	l := j.Spots[r.Index].Lane
+	return s.Planned() && l != nil && l.Seat.Board.Tier() == TurnTier && !s.InTurn(j.Task) && s.overdrawn(j.Task.Owner)
 }
 
 // MayJump reports whether j may go before its task's turn. Every such favour is paid from its user's lead. Once that is spent,
