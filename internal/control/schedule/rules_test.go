@@ -7,7 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // Whoever gets in the way, and however:
@@ -116,9 +119,8 @@ func (g *commons) tick() {
 	}
 }
 
-// check runs the grid for a period to settle and then for three more, and reports the first rule that is broken.
-func (g *commons) check() {
-	g.t.Helper()
+// check runs the grid for a period to settle and then for three more, and returns the first breach of a rule.
+func (g *commons) check() error {
 	idleSince := map[uint64]float64{}
 	for round := range 4 {
 		had := map[string]float64{}
@@ -134,20 +136,21 @@ func (g *commons) check() {
 				if busy[p] == 4 || idleSince[p] == 0 {
 					idleSince[p] = g.state.Now
 				} else if g.state.Now-idleSince[p] > mostIdle {
-					g.t.Fatalf("at %g s, a machine has had %d cores idle since %g s", g.state.Now, 4-busy[p], idleSince[p])
+					return fmt.Errorf("at %g s, a machine has had %d cores idle since %g s", g.state.Now, 4-busy[p], idleSince[p])
 				}
 			}
 			if n := len(g.state.Window); n > 3*windowOf/2 {
-				g.t.Fatalf("the window holds %d jobs", n)
+				return fmt.Errorf("the window holds %d jobs", n)
 			}
 		}
 		for user, sound := range g.users {
 			if equal := float64(16-g.blocked) / float64(len(g.users)); round > 0 && sound && had[user] < leastShare*equal {
-				g.t.Fatalf("in period %d, %s had %.2f cores of an equal part of %.2f: %v", round, user, had[user], equal, had)
+				return fmt.Errorf("in period %d, %s had %.2f cores of an equal part of %.2f: %v", round, user, had[user], equal, had)
 			}
 		}
 	}
 	g.audit()
+	return nil
 }
 
 // soundWork has enough to keep the four machines busy throughout.
@@ -252,7 +255,9 @@ func TestTheRulesHoldBesideEachObstacle(t *testing.T) {
 					g.users["sound1"] = true
 					soundWork()["plain"](g, "sound1")
 				}
-				g.check()
+				if err := g.check(); err != nil {
+					t.Error(err)
+				}
 			})
 		}
 	}
@@ -260,7 +265,6 @@ func TestTheRulesHoldBesideEachObstacle(t *testing.T) {
 
 // TESS_SEEDS=1000-1999 tries others.
 func TestTheRulesHoldAmongUsersWhoGetInTheWay(t *testing.T) {
-	names, kinds := slices.Sorted(maps.Keys(obstacles())), slices.Sorted(maps.Keys(soundWork()))
 	var first, last uint64
 	if _, err := fmt.Sscanf(cmp.Or(os.Getenv("TESS_SEEDS"), "1-12"), "%d-%d", &first, &last); err != nil {
 		t.Fatal(err)
@@ -268,23 +272,45 @@ func TestTheRulesHoldAmongUsersWhoGetInTheWay(t *testing.T) {
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			g := newCommons(t, seed)
-			chosen := g.random.Perm(len(names))[:1+g.random.IntN(5)]
-			slices.SortStableFunc(chosen, func(a, b int) int { return cmp.Compare(obstacles()[names[a]].order(), obstacles()[names[b]].order()) })
-			for _, at := range chosen {
-				own := g.random.IntN(3) == 0
-				t.Log(names[at], own)
-				g.meet(names[at], own)
+			if err := crowded(t, seed).check(); err != nil {
+				t.Error(err)
 			}
-			for i := range 1 + g.random.IntN(3) {
-				user, kind := fmt.Sprint("sound", i), kinds[g.random.IntN(len(kinds))]
-				t.Log(user, kind)
-				g.users[user] = true
-				soundWork()[kind](g, user)
-			}
-			g.check()
 		})
 	}
+}
+
+// Each of these seeds broke an earlier version of the rules.
+func TestTheRulesHoldWhereStuckInputsMeetOrWideJobsWait(t *testing.T) {
+	for _, seed := range []uint64{910892, 910773, 910509, 910141} {
+		if err := crowded(t, seed).check(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestKnownTheEarlyTurnsOfManyUsersFillASmallGrid(t *testing.T) {
+	err := crowded(t, 910465).check()
+	bugtest.Shows(t, err != nil && strings.Contains(err.Error(), "in period 1, sound2 had"), "7305: five users' early turns together keep a sixth waiting", err)
+}
+
+// crowded has up to five obstacles, and up to three users with sound work.
+func crowded(t *testing.T, seed uint64) *commons {
+	names, kinds := slices.Sorted(maps.Keys(obstacles())), slices.Sorted(maps.Keys(soundWork()))
+	g := newCommons(t, seed)
+	chosen := g.random.Perm(len(names))[:1+g.random.IntN(5)]
+	slices.SortStableFunc(chosen, func(a, b int) int { return cmp.Compare(obstacles()[names[a]].order(), obstacles()[names[b]].order()) })
+	for _, at := range chosen {
+		own := g.random.IntN(3) == 0
+		t.Log(names[at], own)
+		g.meet(names[at], own)
+	}
+	for i := range 1 + g.random.IntN(3) {
+		user, kind := fmt.Sprint("sound", i), kinds[g.random.IntN(len(kinds))]
+		t.Log(user, kind)
+		g.users[user] = true
+		soundWork()[kind](g, user)
+	}
+	return g
 }
 
 // order puts those that compete last, so that the others find the machines empty.

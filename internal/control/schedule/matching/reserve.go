@@ -39,10 +39,11 @@ func (m *Matcher) chooseReserved(p *state.Pilot, t state.Tier) *state.Job {
 		return nil
 	}
 	b := &p.Shape.Region.Boards[t]
-	if b.Root == nil || !m.Planned() {
+	if b.Root == nil && t != state.UrgentTier || !m.Planned() {
 		return nil
 	}
 	wait := m.RoomIn(p, j)
+	m.Lend(p, wait)
 	endsFirst := func(k *state.Job) bool { return k.EndsWithin(wait) && m.Takes(p, k) }
 	q := &state.Query{Free: p.Free, Spare: p.Free, Shape: p.Shape, User: p.Only, Takes: endsFirst, Choosy: true, Most: mostBackfills}
 	q.Free.Band = m.PilotBand(p)

@@ -13,8 +13,8 @@ import (
 const (
 	// shortLeases is for how long a region counts as short of room after its last claim.
 	shortLeases = 20
-	// patientLeases is the least wait of a claimant that fits no idle slot, and of any before jobs that are next must yield.
-	patientLeases = 10
+	// A claimant that fits no idle slot has waited for patientJobs times its own length, and patientLeases. Jobs that are next yield only after as many.
+	patientJobs, patientLeases = 4, 5
 )
 
 // claimRoom makes j the claimant wherever it has the standing, and lacks room.
@@ -37,7 +37,7 @@ func (p *Stager) claims(j *state.Job, r *state.Region) bool {
 	if j == nil || !j.Waiting || j.Home != nil || !open(&j.Spots[r.Index], r) || !p.lacksRoom(j, r) || !p.Fits(j, r) {
 		return false
 	}
-	patience := max(min(p.Overdue(), p.Weights.Overdue*float64(j.Length)), patientLeases*p.Config.Lease)
+	patience := max(min(p.Overdue(), patientJobs*float64(j.Length)), patientLeases*p.Config.Lease)
 	standing := p.Standing(j, r)
 	return standing == state.Starting || standing == state.Next && r == j.Nearest && p.Now-j.Entered > patience
 }
@@ -62,7 +62,8 @@ func (p *Stager) yield(j *state.Job) (changed bool) {
 func (p *Stager) givesWay(j *state.Job, r *state.Region) bool {
 	switch yielded := j.Spots[r.Index].Yields; p.Standing(j, r) {
 	case state.Distant:
-		return yielded || p.claims(r.Claimant, r)
+		wouldTake := j.Home != r && r.Claimant.Waiting && r.Claimant.Home == nil // the room that others leave
+		return yielded || wouldTake || p.claims(r.Claimant, r)
 	case state.Next:
 		return p.Now-r.ShortSince > patientLeases*p.Config.Lease && !p.MayReserve(j, r) && p.claims(r.Claimant, r) && p.FitsIdle(r.Claimant, r)
 	}

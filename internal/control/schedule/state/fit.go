@@ -47,7 +47,22 @@ func (s *Grid) fillsOffer(j *Job, o *offer) bool {
 
 // FitsIdle reports whether j could start in r at once, were its inputs there.
 func (s *Grid) FitsIdle(j *Job, r *Region) bool {
-	return r.Busy < r.Cores && !j.Task.Owner.Capped && slices.ContainsFunc(r.Offers, func(o *offer) bool { return s.fillsOffer(j, o) })
+	if r.Busy == r.Cores || j.Task.Owner.Capped {
+		return false
+	}
+	return slices.ContainsFunc(r.Offers, func(o *offer) bool { return s.fillsOffer(j, o) }) ||
+		slices.ContainsFunc(r.lenders, func(p *Pilot) bool {
+			return p.Reserved != nil && j.EndsWithin(p.roomAt-s.Now) && j.Class.Fits(p.Shape) && s.Fills(j, p)
+		})
+}
+
+// Lend takes word that p, which is reserved, has idle cores for jobs that end within so long. Such pilots are in no offer, so the last few stand for all.
+func (s *Grid) Lend(p *Pilot, wait float64) {
+	r := p.Shape.Region
+	p.roomAt = s.Now + wait
+	if s.chargeReserved(p); wait > s.Config.Lease && !slices.Contains(r.lenders, p) {
+		r.lenders = append(r.lenders[max(len(r.lenders)-sampled+1, 0):], p)
+	}
 }
 
 // MayReserve reports whether a pilot of r that has idle cores could make room for j. Idle cores would not free a GPU.

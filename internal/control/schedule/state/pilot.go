@@ -19,6 +19,7 @@ type Pilot struct {
 	Gone       bool    // takes no more work
 	Reserved   *Job    // it drains until this fits
 	reservedAt float64
+	roomAt     float64          // when it is expected to have made room
 	charged    int              // cores, to the user of that job
 	Runs       []*Run           // that have its cores
 	Leaving    []spec.AttemptID // preempted for the job that is being bound
@@ -65,9 +66,6 @@ func (p *Pilot) Occupy(j *Job, times int) {
 // Refresh has p look for work at the next Match.
 func (s *Grid) Refresh(p *Pilot) {
 	s.LeaveOffer(p)
-	if p.Reserved != nil {
-		s.chargeReserved(p)
-	}
 	if !p.Gone && !p.IsFresh && p.Free.Cores > 0 {
 		p.IsFresh = true
 		r := p.Shape.Region
@@ -134,16 +132,17 @@ func (r *Region) PruneOffers() {
 func (s *Grid) Reserve(p *Pilot, j *Job) {
 	r := p.Shape.Region
 	j.reserve(p)
-	p.Reserved, p.reservedAt, r.Reserving = j, s.Now, append(r.Reserving, p)
+	p.Reserved, p.reservedAt, p.roomAt, r.Reserving = j, s.Now, s.Now, append(r.Reserving, p)
 	s.chargeReserved(p)
 	s.LeaveOffer(p)
 }
 
-// chargeReserved has the job that p is reserved for count as running. While others use p meanwhile, only its idle cores count.
+// chargeReserved has the job that p is reserved for count as running, unless its room is so far off that ordinary jobs can use p meanwhile.
 func (s *Grid) chargeReserved(p *Pilot) {
+	const farOff = 4 // typical jobs' time
 	cores := p.Reserved.Need.Cores
-	if slices.ContainsFunc(p.Runs, p.backfills) {
-		cores = min(cores, p.Free.Cores)
+	if p.roomAt-s.Now > farOff*s.Forecast.Typical() {
+		cores = 0
 	}
 	s.Charge(p.Reserved.Task.Owner, 0, cores-p.charged)
 	p.charged = cores

@@ -33,6 +33,7 @@ type Region struct {
 	Stirred    [Tiers]bool // the board has changed, so pilots that found nothing should look again
 	Fresh      []*Pilot    // that have not looked since their free part grew
 	Moving     []*Run      // off pilots that were dismissed
+	lenders    []*Pilot    // see Lend
 	Reserving  []*Pilot    // that have begun to make room for a job since the last Match
 
 	link

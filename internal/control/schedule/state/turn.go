@@ -193,11 +193,11 @@ func (s *Grid) Jumps(j *Job, r *Region) bool {
 }
 
 // MayJump reports whether j may go before its task's turn. Every such favour is paid from its user's lead. Once that is spent,
-// such jobs may hold only an equal share. A few more, and any that could end the night, may jump while all users' hold under half of the grid.
+// such jobs may hold only an equal share. A few scouts, and any job that could end the night, may jump while all users' hold under half of the grid.
 func (s *Grid) MayJump(j *Job) bool {
 	u := j.Task.Owner
 	paid := !s.overdrawn(u) || float64(u.jumped) < s.equalShare(u)
-	return paid || 2*s.jumped < s.Cores && (u.jumped < scouts || s.Pressure(j) > s.Weights.Critical)
+	return paid || 2*s.jumped < s.Cores && (u.jumped < scouts && j.Scout() || s.Pressure(j) > s.Weights.Critical)
 }
 
 // TurnPiece is the length up to which a piece holds t up by less than a cut costs. It ends with t's turn, or adds little to what t has waited already.
