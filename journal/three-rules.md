@@ -31,6 +31,13 @@ It found two faults in the first version of the rules:
 - Leads were counted in the mean length of all jobs. One job of eleven days made that 4,000 s among jobs of 60 s, and a user with a task for each job had 16 cores of 16. They now go by at most four times the length of the jobs that finish.
 - A user was charged for reserved machines that others were using, and got nothing.
 
+The next version passed 80 seeds and all the testers' scripts, and then failed 44 of the 1,000 seeds from 910000. These mended 43, with no change to the test:
+
+- Room that stuck jobs gave up in a cache went to other stuck jobs. Jobs that are far back now take none while a claimant waits.
+- A reserved pilot is in no offer, so its idle cores gave no job a standing.
+- A claimant that fitted no idle slot waited 16 of its lengths, and fair share then starved the others to make up for that. It now waits four.
+- Users paid for machines that were reserved hours ahead. They pay only once the room is near.
+
 ## What it costs
 
 The first version ended 90% of a `real-8k` night 0.03 later, with 14% more stalls. We suspected backfill, then the limit on early turns, then due jobs, and switched each off on seed 1. None was the cause, nor was the window's size.
@@ -49,6 +56,7 @@ We also built a floor that let a user under half of their share pass the jobs th
 
 ## What remains
 
+- Seed 910465 still fails, and is kept as an expected failure. Five users with streams or many small tasks share twelve cores, and a sixth gets none for 20 jobs' time. Each early turn is paid for, but probably their sum needs a bound, by the cores that turn over. Keeping the few extra turns to scouts did not help.
 - The scheduler was meant to shrink, and grew by about 1,000 lines. `wider`, `tenant`, `mix`, `reread` and the penalty in `early` still choose across users by their own tests. `Explain` still has its own copy of the test of fit.
 - The test has one region, and no steps, real GPUs, factories or faults. Neither the virtual-time model nor `simgrid` checks the invariants, and no night has had obstacles added, so the aim that they delay others by under 2% is unmeasured.
 - The test of fit leaves out an image's class and the hosts that a job avoids, which `Avoids` adds pilot by pilot. Idle pilots are still sampled (7308), and held slots are not shared by these rules (7210, 5509, 6204).

@@ -8,6 +8,6 @@
 
 **Fix** `MayJump` decides every early turn by the user's lead. A slot chooses its user with no regard to priorities, and then takes that user's highest job that fits (`matching/priority.go`). Leads are counted in at most four times the length of the jobs that finish.
 
-**Test** `TestTheRulesHoldBesideEachObstacle`, in the cases with these numbers.
+**Test** `TestTheRulesHoldBesideEachObstacle`, in the cases with these numbers. A part of 7305 is open: `TestKnownTheEarlyTurnsOfManyUsersFillASmallGrid`.
 
 **Cost** A heavy user's streams and scouts may wait for that user's share. [The three rules](../three-rules.md) has the nights' figures.

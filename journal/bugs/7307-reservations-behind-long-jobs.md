@@ -6,7 +6,7 @@
 
 **Cause** The first pilot that asked was reserved, took nothing else, and was never exchanged.
 
-**Fix** A reserved pilot takes jobs that should end in half of the wait, and the sweep moves a reservation to a pilot that would have room in half the time (`matching/reserve.go`). While others use the pilot, the wide job's user pays only for its idle cores. The random test showed the need for that: the user had been charged for eight cores, and got none.
+**Fix** A reserved pilot takes jobs that should end in half of the wait, and the sweep moves a reservation to a pilot that would have room in half the time (`matching/reserve.go`). While the room is far off, the wide job's user does not pay for the pilot. The random test showed the need for that: the user had been charged for every core, and then got none.
 
 **Test** `TestTheRulesHoldBesideEachObstacle`, `TestAReservationMovesToTheMachineThatHasRoomSoonest`, and the two tests whose names begin with `TestAReservedPilot`.
 
