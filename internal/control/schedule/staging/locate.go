@@ -113,7 +113,8 @@ func (p *Stager) awaitsWayOut(j *state.Job, r *state.Region) bool {
 // stranded reports whether j has long waited for one of its home's few machines that suit it, beside idle ones in another region.
 // The plan cannot see that, since its home has cores to spare.
 func (p *Stager) stranded(j *state.Job) bool {
-	return j.Home != nil && j.Home.Idle() >= 0 && p.Now-j.Entered > patientLeases*p.Config.Lease && !p.FitsIdle(j, j.Home) &&
+	const longLeases = 10
+	return j.Home != nil && j.Home.Idle() >= 0 && p.Now-j.Entered > longLeases*p.Config.Lease && !p.FitsIdle(j, j.Home) &&
 		slices.ContainsFunc(p.Regions, func(r *state.Region) bool { return p.mayStage(j, r) && p.FitsIdle(j, r) })
 }
 
