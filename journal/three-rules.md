@@ -38,6 +38,8 @@ The next version passed 80 seeds and all the testers' scripts, and then failed 4
 - A claimant that fitted no idle slot waited 16 of its lengths, and fair share then starved the others to make up for that. It now waits four.
 - Users paid for machines that were reserved hours ahead. They pay only once the room is near.
 
+The rules then held on all the 1,000 seeds from 920000.
+
 ## What it costs
 
 On the 20 seeds from 910000, 0.9.0 ends `real-8k` at 1.298 times its bound, and medium tasks take 2.45 times their ideal. There was time for only some of those seeds with the new rules, on a busy machine.
@@ -65,6 +67,7 @@ We also built a floor that let a user under half of their share pass the jobs th
 ## What remains
 
 - Seed 910465 still fails, and is kept as an expected failure. Five users with streams or many small tasks share twelve cores, and a sixth gets none for 20 jobs' time. Each early turn is paid for, but probably their sum needs a bound, by the cores that turn over. Keeping the few extra turns to scouts did not help.
+- On real processes, the job with large inputs of 7309 once started only after 68 s, or 23 leases. Why it took so long was not traced.
 - The scheduler was meant to shrink, and grew by about 1,000 lines. `wider`, `tenant`, `mix`, `reread` and the penalty in `early` still choose across users by their own tests. `Explain` still has its own copy of the test of fit.
 - The test has one region, and no steps, real GPUs, factories or faults. Neither the virtual-time model nor `simgrid` checks the invariants, and no night has had obstacles added, so the aim that they delay others by under 2% is unmeasured.
 - The test of fit leaves out an image's class and the hosts that a job avoids, which `Avoids` adds pilot by pilot. Idle pilots are still sampled (7308), and held slots are not shared by these rules (7210, 5509, 6204).
