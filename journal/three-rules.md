@@ -42,13 +42,13 @@ The rules then held on all the 1,000 seeds from 920000.
 
 ## What it costs
 
-On the 20 seeds from 910000, 0.9.0 ends `real-8k` at 1.298 times its bound, and medium tasks take 2.45 times their ideal. There was time for only some of those seeds with the new rules, on a busy machine.
+On the 20 seeds from 910000, 0.9.0 ends `real-8k` at 1.298 times its bound, and medium tasks take 2.45 times their ideal. The new rules had twelve of those seeds before their last mends, and the other eight after. One wait, before inputs leave a busy machine, then went from five leases back to ten.
 Each cell has 0.9.0 and the new rules on the same seeds, with the standard error of their difference. The finish varies too much to tell whether it lost under 0.02.
 
 | | Seeds | Finish | Last 20 | 90% done | Medium |
 |---|---|---|---|---|---|
 | Before the last four mends | 12 | 1.306, 1.327 (± 0.036) | 1.220, 1.229 (± 0.012) | 1.027, 1.040 (± 0.003) | 2.500, 2.471 (± 0.023) |
-| After them | 4 | 1.287, 1.330 (± 0.050) | 1.242, 1.249 (± 0.033) | 1.015, 1.033 (± 0.003) | 2.270, 2.323 (± 0.039) |
+| After them | 8 | 1.285, 1.316 (± 0.024) | 1.222, 1.240 (± 0.016) | 1.017, 1.035 (± 0.003) | 2.385, 2.414 (± 0.024) |
 
 The first version ended 90% of a `real-8k` night 0.03 later, with 14% more stalls. We suspected backfill, then the limit on early turns, then due jobs, and switched each off on seed 1. None was the cause, nor was the window's size.
 The difference arose in the first hour. An idle grid takes jobs as they are read, and 0.9.0's order happened to give wide jobs half of the cores. The new order gave them an eighth, and machines had to be drained for them later.
