@@ -6,10 +6,12 @@
 
 **Causes.** The leader gave tasks the new rules, and asked for no pilot that knows them. And each of a sample's stretches now takes a seed.
 
-**Fixes.** Pilots have a new tag, `api.ComparedTag`. A task asks for it if seeds cut its sample, or if it has `--reuse` with ranges or friends. The leader raises too few seeds to the number of stretches.
+**Fixes.** Pilots have a new tag, `api.ComparedTag`. Every new task with ranges or friends asks for it. The leader raises too few seeds to the number of stretches.
 
 **Test.** `userapi.TestRangesWaitForPilotsThatCanRunThem`.
 
 **Cost.** During the upgrade such tasks wait for a new pilot.
 
-**What it misses.** Other tasks with ranges or friends still run on pilots of 0.9, by that release's rules.
+**What failed.** At first only seeded samples and tasks with `--reuse` asked for the tag. The others still ran on pilots of 0.9, which they could panic, or where they could commit wrong numbers.
+
+**What it misses.** Tasks that were submitted to a leader of 0.9 still run on any pilot.

@@ -44,11 +44,13 @@ func TestRangesWaitForPilotsThatCanRunThem(t *testing.T) {
 	}{
 		"a seeded sample":   {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1, Command: seeded}}, true, 0},
 		"with few seeds":    {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1, Command: seeded, SeedsPerFile: 4}}, true, 8},
-		"with fixed ranges": {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1, Command: seeded, EntriesPerStep: 9}}, false, 0},
-		"only seeded":       {&api.TaskSpec{Program: &api.Program{Entries: "Events", Command: seeded, SeedsPerFile: 4}}, false, 4},
-		"only a sample":     {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1}}, false, 0},
+		"with fixed ranges": {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1, Command: seeded, EntriesPerStep: 9}}, true, 0},
+		"only seeded":       {&api.TaskSpec{Program: &api.Program{Entries: "Events", Command: seeded, SeedsPerFile: 4}}, true, 4},
+		"only a sample":     {&api.TaskSpec{Program: &api.Program{Entries: "Events", Sample: 0.1}}, true, 0},
 		"reused ranges":     {&api.TaskSpec{Reuse: true, Program: &api.Program{Entries: "Events"}}, true, 0},
 		"reused friends":    {&api.TaskSpec{Reuse: true, Program: &api.Program{}, Friends: []*api.SecondInput{{Name: "nn"}}}, true, 0},
+		"only ranges":       {&api.TaskSpec{Program: &api.Program{Entries: "Events"}}, true, 0},
+		"only friends":      {&api.TaskSpec{Program: &api.Program{}, Friends: []*api.SecondInput{{Name: "nn"}}}, true, 0},
 		"only reuse":        {&api.TaskSpec{Reuse: true, Program: &api.Program{}}, false, 0},
 	} {
 		c.spec.Needs = &api.Needs{}

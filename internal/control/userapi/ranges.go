@@ -13,8 +13,8 @@ func (t *draft) planRanges() {
 	spec := t.info.GetSpec()
 	program := spec.GetProgram()
 	program.StrictInputs = program.GetEntries() != "" || len(spec.GetFriends()) > 0
-	if program.GetStrictInputs() && spec.GetReuse() { // what a pilot of release 0.9 had counted twice or mispaired would outlast it
-		needCompared(spec)
+	if program.GetStrictInputs() && !slices.Contains(spec.GetNeeds().GetTags(), api.ComparedTag) { // a pilot of release 0.9 could count twice, or mispair
+		spec.Needs.Tags = append(spec.Needs.Tags, api.ComparedTag)
 	}
 	if program.GetEntries() == "" {
 		return
@@ -24,16 +24,7 @@ func (t *draft) planRanges() {
 	seeded := cmdline.Uses(program.GetCommand(), "{"+api.SeedName+"}")
 	t.info.TakesRangeSeeds = t.seedsKey == 0 && seeded
 	program.CutsStretches = (fixed || seeded) && program.GetSample() > 0
-	if program.GetCutsStretches() && !fixed {
-		needCompared(spec)                 // a pilot of release 0.9 would not hold the ranges to the seeds
-		if program.GetSeedsPerFile() > 0 { // each stretch takes one
-			program.SeedsPerFile = max(program.GetSeedsPerFile(), split.SampleStretches(program.GetSample()))
-		}
-	}
-}
-
-func needCompared(spec *api.TaskSpec) {
-	if !slices.Contains(spec.GetNeeds().GetTags(), api.ComparedTag) {
-		spec.Needs.Tags = append(spec.Needs.Tags, api.ComparedTag)
+	if program.GetCutsStretches() && !fixed && program.GetSeedsPerFile() > 0 { // each stretch takes one
+		program.SeedsPerFile = max(program.GetSeedsPerFile(), split.SampleStretches(program.GetSample()))
 	}
 }
