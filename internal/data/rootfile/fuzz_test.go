@@ -18,6 +18,7 @@ func FuzzReaders(f *testing.F) {
 	f.Add(good)
 	f.Add(read(f, "testdata/zstd.root"))
 	f.Add(read(f, "testdata/groups.parquet"))
+	f.Add(read(f, "testdata/skims/rows-with-total.parquet"))
 	for _, name := range []string{"Events", "Note", "deep", "Runs", "Columns", "TTree", "\x01x"} {
 		f.Add(bytes.ReplaceAll(good, []byte(name), []byte(name[:len(name)-1]+"\xe9")))
 	}
@@ -39,6 +40,10 @@ func FuzzReaders(f *testing.F) {
 		for _, tree := range []string{"Events", "Columns", "deep/Runs"} {
 			check(countIn(t, &rd, data, tree))
 			check(rd.View(t.Context(), fileOf(data), tree, []string{AllMetadata}))
+			_, err := rd.View(t.Context(), fileOf(data), tree, nil)
+			if key, total := errors.AsType[MetadataError](err); !total || !utf8.ValidString(string(key)) {
+				check(nil, err)
+			}
 			check(rd.Befriend(t.Context(), fileOf(data), fileOf(data), tree, ByOrigin))
 			ranges, err := locateIn(t, &rd, data, tree, "*")
 			if check(ranges, err); slices.ContainsFunc(ranges, func(r Range) bool { return !all.Cover(r) }) {
