@@ -44,7 +44,7 @@ The first range gets the file itself, under another name than the view. A progra
 | HTTP, `root://`, `--stream=file` | The pilot, which fails the read so that the kernel cannot cache it. |
 | A copy, read by calls | The tracer, which already checks each such read against its sums. [To ask where its holes are](bugs/7101-7102-7106-the-view-of-a-copy.md) counts as reading them. |
 | A copy, mapped | The kernel's cache: the traps are a hole, and `mincore` shows that a page of it has been touched. |
-| With no tracer | The pilot, through FUSE. Without that, [the range is not run](bugs/5002-nothing-saw-a-hidden-read.md). |
+| With no tracer | The pilot, through FUSE. Without that, [the range is traced after all, or goes elsewhere](bugs/8335-8336-8338-views-of-untraced-ranges.md). |
 
 A `TParameter` whose merge mode keeps one value is not hidden, since its writer has said that it is no sum. Nor is a `TProcessID`, which ROOT reads by itself. Text is hidden: a `TObjString` may hold a sum as JSON.
 The failure is the job's and not the range's, or `--skip-failed` would leave out every range but the first.
@@ -66,4 +66,5 @@ No work with `--entries` of release 0.8 is reused, since it may have counted twi
 ## What it misses
 
 - A program that takes a sum from a key's title, or keeps it in memory from the first range while it stays up, never reads the object again.
+- A traced program that reads a trap through a map, if the kernel then drops those pages (bug 8335).
 - `--slices`, where tess does not know what a file is.

@@ -31,3 +31,5 @@
 
 **Cost.** An untraced task with `--entries` streams its inputs from its site's cache, unless it has `--also-read '*'`. On a machine with neither tracing nor FUSE, sound later ranges of a file with other objects need
 `--stream` or `--also-read '*'`, on any disk. A machine that is short of room fetches such a file twice.
+
+**Later.** [Only views are now read through FUSE](8335-8336-8338-views-of-untraced-ranges.md), and a machine that lacks it costs no try.

@@ -50,8 +50,8 @@ func (d *debuggers) has(task uint64) bool {
 	return slices.Contains(d.tasks, task)
 }
 
-// prepare comes before a program is started, and decides whether it is traced. A task may say no with TESS_TRACE=0.
-func (d *debuggers) prepare(box *workdir.Box, b *api.Binding) {
+// prepare comes before a program is started, and decides whether it is traced. A task may say no with TESS_TRACE=0, unless its views need that.
+func (d *debuggers) prepare(box *workdir.Box, b *api.Binding, v *views) {
 	box.NewProgram()
-	box.Untraced, box.NoLoans = b.GetProgram().RefusesTracing(), d.has(b.GetId().GetTask())
+	box.Untraced, box.NoLoans = b.GetProgram().RefusesTracing() && v.traced == nil, d.has(b.GetId().GetTask())
 }

@@ -99,7 +99,7 @@ func (r record) spoilt() error {
 func (r record) check(failed bool) error {
 	r.disk.lookAgain(failed)
 	return cmp.Or(local.Reread(r.a.shown...), r.a.box.CheckCopies(r.a.rewrites...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
-		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
+		r.missedNames(), signalled(r.a.box, trace.Struck), r.a.views.debugged(r.a, failed), r.leftRead(failed))
 }
 
 // missedNames fails an untraced run if its sandbox lacks a name that the machine has gained. The folder above its software

@@ -86,7 +86,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		return ending{}, err
 	}
 	if !a.resident.Up() {
-		a.runner.debuggers.prepare(a.box, a.b)
+		a.runner.debuggers.prepare(a.box, a.b, &a.views)
 		a.box.NotesSystem = a.reusing.notesSystem()
 	}
 	a.progress.Untraced = a.progress.Untraced || !a.box.Traces()

@@ -38,7 +38,7 @@ type setup struct {
 func (s *setup) findFolders() error {
 	s.tenant = sandbox.Tenant{User: s.b.GetUser(), Mounts: map[string]string{}}
 	copies := s.b.GetProgram().StreamsUnasked() && s.b.GetId().GetAttempt() > 1 && s.b.GetId().GetHandout() == 0 // the first may have been held up, and so might this
-	mounts := s.b.GetProgram().StreamsFiles() && !copies || inputs.NeedsMount(s.b.GetProgram(), s.runner.cfg.Sandboxes.Tracing() == nil)
+	mounts := s.b.GetProgram().StreamsFiles() && !copies || inputs.WantsMount(s.b.GetProgram(), s.runner.cfg.Sandboxes.Tracing() == nil)
 	s.tenant.Fuse = mounts && len(s.b.GetInputs()) > 0 && s.runner.cfg.Sandboxes.Fuse() == nil
 	for _, tag := range s.b.GetNeeds().GetTags() {
 		repo, wanted := strings.CutPrefix(tag, api.CVMFSTag)

@@ -7,12 +7,15 @@ import (
 	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/inputs"
+	"example.org/tess/internal/site/trace"
 )
 
 // views is how the ranges after the first see an input and its friends. See rootfile.View.
 type views struct {
 	from int              // the first of them in Binding.Paired
 	all  []*rootfile.View // nil until they are made. One that has nothing to hide has nil.
+	// traced is one that is given as a copy, if any is. Only the tracer would see that read, so the program is traced whatever its task says.
+	traced *rootfile.View
 }
 
 // show gives the program the files that the steps from step up to end are to see.
@@ -27,6 +30,7 @@ func (v *views) show(ctx context.Context, a *Attempt, step, end int) error {
 			return err
 		}
 	}
+	v.traced = nil
 	for k, view := range v.all {
 		if first == 0 {
 			view = nil
@@ -34,8 +38,22 @@ func (v *views) show(ctx context.Context, a *Attempt, step, end int) error {
 		if err := a.inputs.Show(ctx, from+k, view); err != nil {
 			return err
 		}
+		if asCopy := !a.setup.tenant.Fuse && !a.b.GetProgram().GetStream(); view != nil && asCopy {
+			v.traced = view
+		}
+	}
+	if v.traced != nil && !a.box.Traces() {
+		a.resident.Stop() // it starts again, traced
 	}
 	return nil
+}
+
+// debugged is the function of that name, for a program that may be traced only for its view.
+func (v *views) debugged(a *Attempt, failed bool) error {
+	if a.box.SeenOfProgram()[trace.Untraceable] == trace.Debugger && v.traced != nil && a.b.GetProgram().RefusesTracing() {
+		return inputs.Unwatched(v.traced, "this machine has no FUSE, and the program starts a debugger, strace or LeakSanitizer, which cannot be traced")
+	}
+	return debugged(a.box, failed)
 }
 
 func (v *views) make(ctx context.Context, a *Attempt, step int) (err error) {

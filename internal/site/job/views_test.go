@@ -69,29 +69,30 @@ func TestOnlyTheFirstRangeReadsAFilesOtherObjects(t *testing.T) {
 	for name, c := range map[string]struct {
 		reader, file, object string
 		as                   api.StreamAs
-		untraced             bool
+		untraced, noFuse     bool
 	}{
-		"ROOT, copies":     {"ROOT", "source-tree", "Runs", copies, false},
-		"ROOT, HTTP":       {"ROOT", "folders", "meta/deep/cutflow", http, false},
-		"ROOT, root":       {"ROOT", "source-rntuple", "Runs", root, false},
-		"ROOT, file":       {"ROOT", "folders", "sumw", file, false},
-		"uproot, copies":   {"uproot", "folders", "meta/deep/cutflow", copies, false},
-		"uproot, untraced": {"uproot", "source-tree", "Runs", copies, true},
-		"uproot, HTTP":     {"uproot", "source-rntuple", "Runs", http, false},
-		"mapped, copies":   {"mapped", "folders", "sumw", copies, false},
-		"mapped, file":     {"mapped", "source-tree", "Runs", file, false},
+		"ROOT, copies":              {"ROOT", "source-tree", "Runs", copies, false, false},
+		"ROOT, HTTP":                {"ROOT", "folders", "meta/deep/cutflow", http, false, false},
+		"ROOT, root":                {"ROOT", "source-rntuple", "Runs", root, false, false},
+		"ROOT, file":                {"ROOT", "folders", "sumw", file, false, false},
+		"uproot, copies":            {"uproot", "folders", "meta/deep/cutflow", copies, false, false},
+		"uproot, untraced":          {"uproot", "source-tree", "Runs", copies, true, false},
+		"uproot, untraced, no FUSE": {"uproot", "source-tree", "Runs", copies, true, true},
+		"uproot, HTTP":              {"uproot", "source-rntuple", "Runs", http, false, false},
+		"mapped, copies":            {"mapped", "folders", "sumw", copies, false, false},
+		"mapped, file":              {"mapped", "source-tree", "Runs", file, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t, noStallCounts, func(box *sandbox.Config, _ *Config) { box.Mounts, box.NoTracing = []string{prefix}, c.untraced })
-			if c.untraced {
-				needFuse(t, m)
-			}
+			m := newMachine(t, noStallCounts, func(box *sandbox.Config, _ *Config) { box.Mounts, box.NoFuse = []string{prefix}, c.noFuse })
 			job := func(object, least string, alsoRead ...string) outcome {
 				b := inRanges(shell(""), sampleFile(m, c.file))
 				b.Program.Command = []string{prefix + "/bin/python", "read.py", c.reader, object, least, "{input}", "{first}", "{last}"}
 				b.Bundle, b.Program.Env = m.bundle(map[string]string{"read.py": readers}), map[string]string{"PATH": prefix + "/bin:/usr/bin:/bin"}
 				b.Program.StayUp, b.Program.DiscardFiles, b.Program.AlsoRead = true, true, alsoRead
 				b.Program.SetStreaming(c.as)
+				if c.untraced {
+					b.Program.Env["TESS_TRACE"] = "0"
+				}
 				b.MaySkip, b.Tries = 4, lastTry // no range may be left out for it
 				return m.run(b)
 			}
@@ -111,18 +112,51 @@ func inMemory(t *testing.T, box *sandbox.Config, cfg *Config) {
 	box.Dir, cfg.Dir = dir+"/boxes", dir+"/jobs"
 }
 
-// Bug 5002.
+// Bugs 5002 and 8336.
 func TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads(t *testing.T) {
-	for name, env := range map[string]map[string]string{"by the site": nil, "by the task": {"TESS_TRACE": "0"}} {
+	const debugs = `python3 -c 'import ctypes; ctypes.CDLL(None).ptrace(0, 0, 0, 0)'` // as a debugger's child asks to be traced
+	for name, c := range map[string]struct {
+		script string
+		env    map[string]string
+	}{
+		"by the site":    {`cksum $1 >/dev/null`, nil},
+		"for a debugger": {debugs, map[string]string{"TESS_TRACE": "0"}},
+	} {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.NoTracing, box.NoFuse = env == nil, true })
+			if _, err := os.Stat("/usr/bin/python3"); err != nil && c.script == debugs {
+				t.Skip(err)
+			}
+			m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.NoTracing, box.NoFuse = c.env == nil, true })
 			job := func(alsoRead ...string) outcome {
-				b := inRanges(shell(`cksum $1 >/dev/null; echo $2`, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"))
-				b.Program.Env, b.Program.AlsoRead, b.MaySkip, b.Tries = env, alsoRead, 4, lastTry
+				b := inRanges(shell(c.script+`; echo $2`, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"))
+				b.Program.Env, b.Program.AlsoRead, b.MaySkip, b.Tries = c.env, alsoRead, 4, lastTry
 				return m.run(b)
 			}
-			job().ends(failed, "give --stream")
+			refused := job()
+			if refused.ends(api.Outcome_OUTCOME_SYSTEM_FAULT, "give --stream"); refused.GetCause() != api.Cause_CAUSE_BARRED {
+				t.Errorf("its cause is %v", refused.GetCause())
+			}
 			job("*").gives(map[string]string{"stdout": "0\n50\n"})
+		})
+	}
+}
+
+// Bugs 8336 and 8338.
+func TestAnUntracedRangeIsWatchedOnlyIfItHasAView(t *testing.T) {
+	const script = `[ $(stat -f -c %t $1) = 65735546 ] && echo mounted || { grep -q 'TracerPid:.0$' /proc/self/status && echo free || echo traced; }`
+	for watched, noFuse := range map[string]bool{"mounted": false, "traced": true} {
+		t.Run(watched, func(t *testing.T) {
+			m := newMachine(t, noStallCounts, func(box *sandbox.Config, _ *Config) { box.NoFuse = noFuse })
+			if !noFuse {
+				needFuse(t, m)
+			}
+			job := func(alsoRead ...string) outcome {
+				b := inRanges(shell(`head -c 999 $1 >/dev/null; `+script, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"), sampleFile(m, "source-rntuple"))
+				b.Program.Env, b.Program.AlsoRead = map[string]string{"TESS_TRACE": "0"}, alsoRead
+				return m.run(b)
+			}
+			job().gives(map[string]string{"stdout": strings.Repeat("free\n"+watched+"\n", 2)})
+			job("?*").gives(map[string]string{"stdout": strings.Repeat("free\n", 4)}) // which only the files can show to leave nothing hidden
 		})
 	}
 }
@@ -130,18 +164,22 @@ func TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads(t *testing.T) {
 // Bugs 7101 and 7102.
 func TestALaterRangeThatCopiesItsWholeFileFails(t *testing.T) {
 	for name, place := range map[string]func(*testing.T, *sandbox.Config, *Config){
-		"on disk":   func(*testing.T, *sandbox.Config, *Config) {},
-		"in memory": inMemory,
-		"untraced":  func(_ *testing.T, box *sandbox.Config, _ *Config) { box.NoTracing = true },
+		"on disk":                       func(*testing.T, *sandbox.Config, *Config) {},
+		"in memory":                     inMemory,
+		"untraced":                      func(*testing.T, *sandbox.Config, *Config) {},
+		"at a site that does not trace": func(_ *testing.T, box *sandbox.Config, _ *Config) { box.NoTracing = true },
+		"untraced, with no FUSE":        func(_ *testing.T, box *sandbox.Config, _ *Config) { box.NoFuse = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t, noStallCounts, func(box *sandbox.Config, cfg *Config) { place(t, box, cfg) })
-			if name == "untraced" {
+			if m.runner.cfg.Sandboxes.Tracing() != nil {
 				needFuse(t, m)
 			}
 			job := func(script string) outcome {
 				b := inRanges(shell(script, "{input}", "{first}", "{last}"), sampleFile(m, "source-tree"), sampleFile(m, "source-rntuple"))
-				b.Program.DiscardFiles = true
+				if b.Program.DiscardFiles = true; strings.HasPrefix(name, "untraced") {
+					b.Program.Env = map[string]string{"TESS_TRACE": "0"}
+				}
 				return m.run(b)
 			}
 			job(`if [ $2 = 0 ]; then cp $1 in.root; else head -c 9000000 $1; fi >/dev/null; echo $2`).gives(map[string]string{"stdout": "0\n50\n0\n50\n"})

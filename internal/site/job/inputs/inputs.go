@@ -133,10 +133,14 @@ func openPaired(ctx context.Context, cfg Config) (Inputs, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case cfg.Mounted:
-		return &mounted{streamed: in, paths: paths{Config: cfg}}, nil
+	case !cfg.Mounted:
+		return in, nil
 	}
-	return in, nil
+	m := &mounted{streamed: in, paths: paths{Config: cfg}}
+	if cfg.Binding.GetProgram().StreamsFiles() {
+		return m, nil
+	}
+	return withCopies(ctx, m, cfg), nil
 }
 
 // none is the inputs of a job that has none. The other forms embed it for what does not concern them.

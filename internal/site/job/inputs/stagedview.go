@@ -24,7 +24,8 @@ import (
 // The invariant: no run is kept that may have taken those zeros for the file's, or have passed them on to a copy of its own.
 // The pilot does not answer these reads, so the view is given only to a traced program. The tracer accounts for every way in which
 // that gets an input's bytes, as it must to hold them to their sums. It sees a call that reads, or that asks where the holes are.
-// Of the other ways, such as a map, it tells only that they are in use. The kernel's cache must then show which pages were touched.
+// Of the other ways, such as a map, it tells only that they are in use. The kernel's cache must then show which pages were touched,
+// though it forgets those that it has dropped (bug 8335).
 
 // stagedView is what is known of a view that is a file in the sandbox.
 type stagedView struct {
@@ -35,24 +36,24 @@ type stagedView struct {
 	showsMaps, showsReads bool
 }
 
-// NeedsMount reports whether a program's views can be files only in a FUSE mount, since nothing else would see how it reads them.
-func NeedsMount(p *api.Program, machineTraces bool) bool {
+// WantsMount reports whether a program would run untraced, and may get views as files. Those then lie in a FUSE mount, if the machine has that.
+func WantsMount(p *api.Program, machineTraces bool) bool {
 	mayHaveViews := p.GetEntries() != "" && !slices.Contains(p.GetAlsoRead(), "*")
 	return mayHaveViews && !p.GetStream() && (!machineTraces || p.RefusesTracing())
 }
 
-// unwatched is the error for a view whose reads would not be seen.
-func unwatched(v *rootfile.View, why string) error {
-	return HiddenError{fault.Blame("%s, so nothing would show it reading the file's other objects, such as %s, which only the first range may: "+
-		"give --stream or --stream=root, or --also-read '*' if no output adds any up", why, v.Hidden[0])}
+// Unwatched is the error for a view whose reads this machine would not see. The job keeps its try, and goes elsewhere.
+func Unwatched(v *rootfile.View, why string) error {
+	return fault.New(api.Outcome_OUTCOME_SYSTEM_FAULT, "%s, so nothing here would show it reading the file's other objects, such as %s, which only the first range may: "+
+		"give --stream or --stream=root, or --also-read '*' if no output adds any up", why, v.Hidden[0]).Because(api.Cause_CAUSE_BARRED)
 }
 
 func (in *staged) Show(ctx context.Context, i int, v *rootfile.View) error {
 	if in.viewed[i] == (v != nil) {
 		return nil
 	}
-	if v != nil && NeedsMount(in.Binding.GetProgram(), in.box.Traces()) {
-		return unwatched(v, "the program is not traced, and this machine has no FUSE")
+	if v != nil && !in.box.Traces() {
+		return Unwatched(v, "this machine has no FUSE, and does not trace the program")
 	}
 	s, old := &in.copies[i], in.copies[i]
 	defer old.release()
@@ -143,9 +144,9 @@ func (in *staged) Failure() (err error) {
 		case offset > 0:
 			return in.hidden(i, s.View, offset)
 		case ways.Has(trace.Unseen) && !s.showsReads:
-			return unwatched(s.View, "the program uses "+ways[trace.Unseen])
+			return Unwatched(s.View, "the program uses "+ways[trace.Unseen])
 		case ways.Has(trace.Unchecked) && !s.showsMaps:
-			return unwatched(s.View, "the program maps its input, or reads it in another way that cannot be followed")
+			return Unwatched(s.View, "the program maps its input, or reads it in another way that cannot be followed")
 		}
 	}
 	return nil

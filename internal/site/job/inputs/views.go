@@ -14,7 +14,7 @@ import (
 	"example.org/tess/internal/site/stream"
 )
 
-// HiddenError says that a range after the first has read one of its file's other objects, or could unseen. That is no fault of that one range.
+// HiddenError says that a range after the first has read one of its file's other objects. That is no fault of that one range.
 type HiddenError struct{ *fault.Failure }
 
 func (e HiddenError) Unwrap() error { return e.Failure }
@@ -51,9 +51,10 @@ func asWord(name string) string {
 // viewing is a source that has the views of its inputs too. It fails a read of a trap, so that no cache of the kernel's can answer the next.
 type viewing struct {
 	stream.Meter
-	cfg   *Config
-	kept  *local.Rereader // nil if a program could write to what the machine keeps
-	views sync.Map        // by the *api.File that stands for each
+	cfg    *Config
+	kept   *local.Rereader // nil if a program could write to what the machine keeps
+	views  sync.Map        // by the *api.File that stands for each
+	copies sync.Map        // the paths of those that lie in the sandbox, by their *api.Input
 }
 
 // viewed is the view of the i-th input.
@@ -94,6 +95,7 @@ func (s *viewing) read(ctx context.Context, fetch local.Fetch, w io.Writer, in *
 	if !ok {
 		return fetch(ctx, w, in, offset, length)
 	}
+	fetch = s.fromCopies(fetch)
 	// A reader may ask for all the rest of a file and take only a little, so a trap counts only when all before it has been taken.
 	before := max(min(length, v.Traps()-offset), 0)
 	err := v.Copy(w, offset, before, func(w io.Writer, offset, length int64) error { return fetch(ctx, w, s.cfg.files[v.i], offset, length) })
