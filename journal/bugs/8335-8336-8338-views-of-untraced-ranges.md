@@ -32,4 +32,4 @@ Each was measured once, on a busy machine.
 
 **Tests.** `job.TestAnUntracedRangeIsWatchedOnlyIfItHasAView`, `job.TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads`, and the untraced cases of the other tests of views, which no longer need FUSE.
 
-**Still open.** All of 8335. On a grid whose machines all lack both tracing and FUSE, later ranges of a file with other objects still fail, with the cause (8336). An untraced range with a view is slower than a traced one (8338).
+**Still open.** All of 8335. On a grid whose machines all lack both tracing and FUSE, later ranges of a file with other objects still fail, with the cause (8336). An untraced range with a view is slower than a traced one (8338). Each has a script in `known-issues/`.
