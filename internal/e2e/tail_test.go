@@ -195,8 +195,8 @@ func TestARestoreUnderLoadDoesWithoutAStoreThatIsLostToo(t *testing.T) {
 	}
 	stop()
 	l.audit(l.tasks...)
-	if ids := slices.Compact(slices.Sorted(slices.Values(l.tasks))); len(ids) != len(l.tasks) {
-		t.Errorf("%d tasks have the ids %v", len(l.tasks), ids)
+	if listed := strings.Count(g.Run("status", "--all-users", "--json"), "\n") + 1; listed != len(l.tasks) {
+		t.Errorf("the grid has %d tasks, and users were told of %d", listed, len(l.tasks))
 	}
 	for task, jobs := range committed {
 		for i, job := range must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: task})).GetJobs() {
