@@ -64,4 +64,7 @@ It does not have entries that are not committed, a second fault after repair, wh
 - A grid of one or two matchmakers waits likewise if it restarts together with a store while another is silent, or if two stores are empty.
 - A claim waits for one round of heartbeats, beside the store's own sync.
 - A restore after the stores have restarted, or with `--without`, skips ids, and gives up what is left of the seeds that are counted for the whole grid. It waits up to 3 s for servers that hang, and testimony up to 2 s.
-- With stores at fewer than three sites, each store is its own zone. Testimony then bears one old store, and not two at one site.
+- Two stores of one site that can confirm an entry by themselves must not both have restarted, or testimony waits ([8412](bugs/8412-old-site-of-two-stores.md)).
+- A restore that skips seeds leaves each user none to spare (8410), and a small grid forgets at each start that it was told not to wait for a store (8411). Both are open.
+  Seeds left spare would be given again after a second restore from the same old folders. A store that returns is seated with no new word from the others, so an old disk's roster cannot excuse it.
+  It could, if the roster marked lost stores, and two others had to hold the entry that clears the mark. That has not been built.

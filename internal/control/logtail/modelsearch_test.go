@@ -186,6 +186,16 @@ func TestNoStateOfTheModelBreaksAPromise(t *testing.T) {
 	}
 }
 
+// A restore may forget here, since both stores that confirmed an entry can be old.
+func TestASiteWhoseStoresConfirmByThemselvesMayGoBack(t *testing.T) {
+	t.Parallel()
+	b := bound{members: 3, sites: "aab", listed: 3, elections: 1, tasks: 1, harmedMembers: 1, harmedSites: "a"}
+	states, found := newModel(b, rules{}).search(electedWithout, strandsAStore, restoreBoasts)
+	if t.Log(states, "states"); found != "" {
+		t.Error(found)
+	}
+}
+
 func TestTheModelFindsTheBugsOfRelease09(t *testing.T) {
 	t.Parallel()
 	for bug, c := range map[string]struct {

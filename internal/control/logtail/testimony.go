@@ -46,13 +46,15 @@ func (o *office) testimony(heard map[string]*api.TailStanding) (*replica.Testimo
 			furthest = s.Committed
 		}
 	}
-	switch hiders := o.hiders(whenJudged); {
+	switch hiders, twins := o.hiders(whenJudged), o.twins(whenJudged); {
 	case len(o.stores) == 0:
 		return nil, ErrNoStores
 	case len(hiders) > 0:
 		return nil, fmt.Errorf("these stores could know more, with another that is silent or has restarted since the last leader: %s", o.troublesOf(func(s *store) bool { return hiders[s] }))
 	case o.self.Compare(furthest) < 0:
 		return nil, errLacksEntries
+	case len(twins) > 0:
+		return nil, fmt.Errorf("these stores of one site have restarted since the last leader, and may have forgotten what they alone confirmed: %s", strings.Join(twins, ", "))
 	}
 	t.Committed = &core.Position{Term: furthest.GetTerm(), Index: furthest.GetIndex()}
 	return t, nil

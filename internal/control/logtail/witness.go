@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 )
 
 // Matchmakers whose disks may be old ask the stores whether anything has been confirmed that they lack. One zone's stores may have
@@ -56,4 +57,24 @@ func (o *office) hiders(said func(*store) word) map[*store]bool {
 		}
 	}
 	return found
+}
+
+// twins returns the stores that are not current, and share a site with another such that is in a different zone. The two may have
+// confirmed an entry by themselves, and gone back together. In a grid of one site, only one store's disk may be old.
+func (o *office) twins(said func(*store) word) []string {
+	var nodes []*api.Node
+	var names []string
+	for name, s := range o.stores {
+		isTwin := func(other *store) bool {
+			oneSite := !placement.Apart([]*api.Node{s.node, other.node})
+			return oneSite && other.zone != s.zone && max(said(s), said(other)) < current
+		}
+		if nodes = append(nodes, s.node); o.count(isTwin) > 0 {
+			names = append(names, name)
+		}
+	}
+	if !placement.Apart(nodes) {
+		return nil
+	}
+	return slices.Sorted(slices.Values(names))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"unicode"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
@@ -117,7 +118,7 @@ func TestAStoreThatJoinsLaterRaisesNoDoubt(t *testing.T) {
 func TestAMemberTestifiesOnlyForWhatItsOwnLogNames(t *testing.T) {
 	nodes := fourStoresAtThreeSites()
 	for _, n := range nodes {
-		n.Role = api.Role_ROLE_STORE
+		n.Role, n.Site = api.Role_ROLE_STORE, n.Name
 	}
 	applied := setting{&api.Directory{Epoch: 1, Nodes: nodes[:3]}, &Ledger{Roster: rosterOf(nodes[:3]...)}}
 	joining, err := (&registry.State{Directory: &api.Directory{Epoch: 2, Nodes: nodes}}).Command()
@@ -171,5 +172,29 @@ func TestALeaderStaysReplacedWhileTheStoreThatSaidSoIsSilent(t *testing.T) {
 	}
 	if check(s.office.judge("0", new(api.TailStanding), 9, 0)); s.Replaced() != nil {
 		t.Errorf("once that store's log is deleted, it says %v", s.Replaced())
+	}
+}
+
+// Two stores of one site can confirm an entry by themselves while the others are at one site, or in regions.
+func TestRestartedStoresOfOneSiteDoNotTestifyIfTheyCountAsTwoCopies(t *testing.T) {
+	for _, c := range []struct {
+		sites, answers string // a capital is a site in a region
+		testify        bool
+	}{
+		{"aab", "rrr", false}, {"aab", "rrc", false}, {"aab", "erc", false}, {"aaBC", "rrcc", false},
+		{"aab", "rcr", true}, {"aab", "cc-", true}, {"aaBC", "crrr", true}, {"aabc", "rrrr", true}, {"aaa", "rrr", true},
+	} {
+		var nodes []*api.Node
+		for i, site := range c.sites {
+			nodes = append(nodes, &api.Node{Name: fmt.Sprint(i), Site: string(site)})
+			if unicode.IsUpper(site) {
+				nodes[i].Region = string(site)
+			}
+		}
+		o := newOffice(&api.TailPoint{Group: 1, Term: 1, Index: 9}, &Ledger{Roster: rosterOf(nodes...)}, false)
+		o.list(nodes, 0)
+		if _, err := o.testimony(o.spell(c.answers)); (err == nil) != c.testify {
+			t.Errorf("at the sites %s, the answers %s give %v", c.sites, c.answers, err)
+		}
 	}
 }
