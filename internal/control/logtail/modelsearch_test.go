@@ -226,5 +226,5 @@ func TestStoresThatWereRemovedAndRunOnAreNotBelieved(t *testing.T) {
 	b := bounds()["stores are removed"]
 	b.removedRunOn = true
 	_, found := newModel(b, rules{}).search(restoreBoasts)
-	bugtest.Shows(t, found != "", "6411", found)
+	bugtest.Shows(t, found != "", "6411: a restore believes them", found)
 }
