@@ -407,6 +407,37 @@ def test_another_session_still_checks_files_if_the_map_has_no_verdict(tmp_path):
 
 
 @pytest.mark.usefixtures("grid")
+@pytest.mark.parametrize("files_per_job", [1, 4])  # so with a merge on the grid, and without
+def test_another_session_is_refused_a_checked_map_that_lacked_a_file(tmp_path, files_per_job):
+    script = f"""import os, tess
+print(tess.map(lambda e: tess.Sum(len(e) + os.path.exists('a')), 'tree', files_per_job={files_per_job}).id)"""
+
+    def take_up():
+        return tess.MapTask(int(subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path)))
+
+    assert take_up().result() == 3800
+    (tmp_path / "a").touch()
+    task = take_up()
+    with pytest.raises(tess.TaskFailed, match=f"cannot see {tmp_path}/a"):
+        task.result()
+    assert task.result(check=False) == 3800
+
+
+@pytest.mark.usefixtures("grid")
+def test_another_session_with_the_same_key_checks_files_that_have_come_since(tmp_path):
+    script = f"""import os, tess
+print(tess.map(lambda e: tess.Sum(len(e) + os.path.exists('a')), 'tree', key={tmp_path.name!r}).result())"""
+
+    def session():
+        return subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True)
+
+    assert session().stdout == "3800\n"
+    (tmp_path / "a").touch()
+    second = session()
+    assert not second.stdout and re.search(f"TaskFailed: .* cannot see {tmp_path}/a", second.stderr)
+
+
+@pytest.mark.usefixtures("grid")
 def test_a_retry_does_not_take_a_module_that_it_would_not_run(tmp_path):
     (tmp_path / "ana.py").write_text("import tess\nfn = lambda e: tess.Sum(len(e) * int(open('gain.txt').read()))")
     script = "import ana, tess\nprint(tess.map(ana.fn, 'tree', send='ana.py').id)"
