@@ -305,3 +305,20 @@ def test_the_calls_of_one_job_fill_a_histogram_each():
     with tess.Executor() as grid:
         got = list(grid.map(fill, [empty] * 3, range(3), chunksize=3))
     assert [(one.GetEntries(), one.GetMean()) for one in got] == [(1, x) for x in range(3)]
+
+
+def test_a_call_may_be_submitted_while_the_first_command_loads_sysconfig(tmp_path):
+    (tmp_path / "main.py").write_text("""\
+import sys, threading, time, tess
+loading = threading.Event()
+def slowly(event, arguments):
+    if event == "import" and arguments[0].startswith("_sysconfigdata"):
+        loading.set()
+        time.sleep(2)
+sys.addaudithook(slowly)
+grid = tess.Executor()
+first = grid.submit(lambda: 1)
+loading.wait(5)
+print(grid.submit(lambda: 2).result() + first.result())
+""")
+    assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, timeout=200) == b"3\n"  # bug 8439

@@ -111,6 +111,13 @@ def test_a_tables_rows_keep_their_labels(make, seed):
     assert in_ranges(lambda some: Concat(make(some)), x, seed).equals(make(x))
 
 
+def test_labels_that_are_a_range_of_entries_are_kept():
+    def make(x):  # the first range's index is like a new table's
+        return pd.DataFrame({"met": x / 10}, index=range(x[0], x[-1] + 1) if len(x) else None)
+
+    assert in_ranges(lambda some: Concat(make(some)), x := np.arange(200), 1).equals(make(x))  # bug 8435
+
+
 def test_a_selection_of_rows_has_a_label_for_each():
     def fn(x):
         return Concat((table := pd.DataFrame({"x": x}))[table.x % 3 > 0])

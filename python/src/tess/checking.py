@@ -35,7 +35,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from tess import comparing, forks, generators, ledger, loading, parcel, places, rereading, results, sending, witness
-from tess.command import Error, UsageError
+from tess.command import Error, UsageError, program
 from tess.comparing import Flat, Probes
 from tess.sentfiles import SentFiles
 from tess.witness import Evidence, Watcher, Witness
@@ -169,6 +169,7 @@ class Caller:
         try:
             self._files = SentFiles(self._send, self._sources)
             loading.note_functions(self._own)
+            program()  # whose first call takes a lock, which the fork must not find in another thread's hands
             with sending.lock:
                 return forks.leave(serve)
         except (OSError, forks.Failed) as error:

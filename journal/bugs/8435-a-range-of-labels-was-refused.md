@@ -1,0 +1,11 @@
+# 8435: `tess.Concat` refused labels that did not repeat
+
+**Found by** the model that tested the fix of 8314, which caused it. It was never released.
+
+**How it showed.** A table with `index=range(first, last)` was refused for having the same labels in two ranges.
+
+**Cause.** The first range's index is just like a new table's, and that alone counted as starting again.
+
+**Fix.** Only labels that do repeat are refused.
+
+**Test.** `test_labels_that_are_a_range_of_entries_are_kept`.
