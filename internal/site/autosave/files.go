@@ -146,12 +146,12 @@ func (s *saving) saveDescriptor(process, fd int) descriptor {
 	case kind == unix.S_IFDIR && f.Position != 0 && within(f.Path, "/sys", "/dev") && !within(f.Path, "/dev/shm"):
 		decline("the program is listing %s", f.Path)
 	case kind == unix.S_IFDIR && f.Position != 0 && !strings.HasSuffix(f.Path, deleted):
-		s.use(f.Path)
+		s.hold(f.Path)
 		f.Position = s.positionIn(proc(process, "fd/", fd), stat, f.Position)
 	case kind == unix.S_IFCHR && !slices.Contains([]string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}, f.Path), strings.HasSuffix(f.Path, deleted):
 		decline("the program has %s open", f.Path)
 	default:
-		s.use(f.Path)
+		s.hold(f.Path)
 	}
 	d.File, s.Files = len(s.Files), append(s.Files, f)
 	return d

@@ -83,7 +83,7 @@ func (s *saving) surveyMemory(p *process, pad uint64) {
 		case !strings.HasPrefix(a.Path, "/") || within(a.Path, "/proc", "/sys") || strings.Contains(a.Path, `\012`):
 			decline("the program has mapped %s", a.Path)
 		case !strings.HasSuffix(a.Path, deleted):
-			s.use(a.Path)
+			s.hold(a.Path)
 		}
 		a.Inherited = p.Forked && a.isPlain() && slices.ContainsFunc(p.parent.Areas, func(o area) bool { return o.isPlain() && o.From <= a.From && a.To <= o.To })
 		p.Areas = append(p.Areas, a)

@@ -15,7 +15,8 @@ import (
 )
 
 // An image leaves out the files that a program can only read. The next machine must have the same of all that it has opened, or it
-// might go on with half of one version of a library and half of another.
+// might go on with half of one version of a library and half of another. They are taken as they are at the save, since that is
+// how the program would find them if it stayed: an update of its machine must not leave it unsaved for good.
 
 // usedFiles are those, by names that have no links.
 type usedFiles map[string]usedFile
@@ -63,6 +64,12 @@ func (k *Keeper) use(path string) {
 	}
 }
 
+// hold notes a file that is open or mapped.
+func (s *saving) hold(path string) {
+	s.use(path)
+	s.held[path] = true
+}
+
 // decide settles a file's proof for good. Large ones are read only up to a total, since a program may have opened terabytes of a site's data.
 func (k *Keeper) decide(path string, size uint64, by proof) usedFile {
 	const large, mostRead = 64 << 20, 4 << 30
@@ -99,8 +106,6 @@ func (k *Keeper) describeUsed(path string, by proof) (outsideFile, unix.Statx_t,
 	case within(path, k.Inputs):
 		f.Digest = fmt.Sprint("an input of ", s.Size)
 		return f, s, true
-	case isSince(s.Mtime, k.began) || isSince(s.Btime, k.began):
-		decline("%s has changed while the program ran", path)
 	}
 	u := k.decide(path, s.Size, by)
 	if u.by == byInode {
@@ -154,6 +159,10 @@ func (k *Keeper) checkTraits() {
 
 func (s *saving) saveOutside() {
 	s.eachUsed(func(f outsideFile, stat unix.Statx_t) {
+		isCompared, isNew := f.By != undecided, isSince(stat.Mtime, s.began) || isSince(stat.Btime, s.began)
+		if isCompared && isNew && s.held[f.Path] { // its name may by now stand for another file than the program has
+			decline("%s has changed while the program ran", f.Path)
+		}
 		f.Look, f.Order = s.remember(stat), s.orderOf(f.Path, stat)
 		s.Outside = append(s.Outside, f)
 	})

@@ -26,6 +26,7 @@ type saving struct {
 	surveyed bool // and found to have nothing that is not on the list
 
 	names   map[uint64]string // of the files in the program's folders, by inode
+	held    map[string]bool   // the files that are open or mapped
 	objects map[objectKey]int
 	mapped  map[int]map[[2]uint64]bool // what has been taken of each object that is only mapped
 	later   []func()                   // once those names are known
@@ -38,7 +39,7 @@ type saving struct {
 func (k *Keeper) Save(f *trace.Frozen, dir *os.File, still Still) (files []File, err error) {
 	defer catch(&err)
 	k.checkTraits()
-	s := &saving{Keeper: k, frozen: f, since: time.Now(), names: map[uint64]string{}, objects: map[objectKey]int{}, mapped: map[int]map[[2]uint64]bool{}}
+	s := &saving{Keeper: k, frozen: f, since: time.Now(), names: map[uint64]string{}, held: map[string]bool{}, objects: map[objectKey]int{}, mapped: map[int]map[[2]uint64]bool{}}
 	s.image = image{Class: Class(), Clocks: k.clocks.read(), Host: k.shownHost(), Booted: k.booted, LastID: lastID(), Inherited: *k.inherited, Answers: k.answers}
 	s.listProcesses()
 	defer s.release()

@@ -19,7 +19,7 @@ for tool in sh cat sleep ls; do
 done
 echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16 TMPDIR=/scratch' > tree/.singularity.d/env/90-environment.sh
 apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .
-tar -C tree --exclude .singularity.d -cf bare.tar .; tar -C tree -cf partial.tar .
+tar -C tree --exclude .singularity.d -cf bare.tar .; ln -s "$1" tree/site; tar -C tree -cf partial.tar .; rm tree/site
 cp -a tree linked; mv linked/.singularity.d/env linked/etc/env; ln -s /etc/env linked/.singularity.d/env; tar -C linked -cf linked.tar .
 echo 'export FROM_IMAGE=$TESS_JOB MINE=lost OMP_NUM_THREADS=16' >folder/.singularity.d/env/setup.sh; tar -C folder -cf late.tar .; rm folder/.singularity.d/env/setup.sh`
 
@@ -30,7 +30,7 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	}
 	dir, shared := t.TempDir(), t.TempDir()
 	must(t, os.WriteFile(shared+"/lib", []byte("shared\n"), 0o644))
-	build := exec.Command("sh", "-c", smallTree)
+	build := exec.Command("sh", "-c", smallTree, "sh", shared)
 	build.Dir, build.Env = dir, append(os.Environ(), "HOME="+dir)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -54,6 +54,14 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	}
 	partial, err := os.ReadFile(dir + "/partial.tar")
 	must(t, err)
+	kept := shell("cat $1/lib", shared)
+	kept.Image, kept.Reuse = m.input("partial.tar", string(partial)), &api.Reuse{KeepSteps: true}
+	if m.storing(kept); !m.run(kept).GetUsage().GetVetted() {
+		t.Error("Apptainer's own mounts keep a job from being reused")
+	}
+	if kept.Program.Command = shell("cat /site/lib").GetProgram().GetCommand(); m.run(kept).GetUsage().GetVetted() {
+		t.Error("a job may be reused though the way to its file is unknown") // bug 8438
+	}
 	told := shell("echo $FROM_IMAGE $MINE $TESS_JOB $TMPDIR")
 	told.Image, told.Program.Env = m.input("partial.tar", string(partial)), map[string]string{"MINE": "kept"}
 	m.run(told).gives(map[string]string{"stdout": "yes kept 3 /job/tmp\n"})

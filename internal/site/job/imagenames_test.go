@@ -1,8 +1,14 @@
 package job
 
 import (
+	"os"
 	"os/exec"
+	"strings"
 	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
 )
 
 // Each command runs before a move and after it, and the site's folder is changed in between.
@@ -28,16 +34,92 @@ func TestAnImageResumesOnlyWhereItsNamesLeadToTheSame(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newMover(t, "commanded")
 			m.b.Program.Command = append(m.b.Program.Command, c.command)
-			change := func(script string) {
-				must(t, exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"; umask 22; `+script, m.shown).Run())
-			}
-			change(site)
+			m.change(site)
 			m.leave()
-			if change(c.change); c.cause == "" {
+			if m.change(c.change); c.cause == "" {
 				m.resumes()
 			} else {
 				m.beginsAgain(c.cause + " is ")
 			}
 		})
 	}
+}
+
+// The site's folder is changed while the program runs, after it has closed the file and before its save.
+func TestAnImageGoesByAClosedFileAsItWasAtTheSave(t *testing.T) {
+	for name, c := range map[string]struct{ after, cause string }{
+		"replaced":       {"", ""},
+		"replaced twice": {"echo 2 >calib", "calib is "},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMover(t, "commanded")
+			m.b.Program.Command = append(m.b.Program.Command, "[ -e read ] || cat $1/calib >read")
+			m.change("echo 1 >calib; sleep 0.05")
+			if o := m.leaveAfter("cp calib t; mv t calib"); o.GetOutcome() != api.Outcome_OUTCOME_RECLAIMED {
+				t.Fatal("it has no image:", o.GetUsage().GetDeclined())
+			}
+			if m.change(c.after); c.cause == "" {
+				m.resumes()
+			} else {
+				m.beginsAgain(c.cause)
+			}
+		})
+	}
+}
+
+func TestAProgramIsNotSavedWhileItHoldsAFileThatHasChanged(t *testing.T) {
+	m := newMover(t, "reading")
+	if why := m.leaveAfter("echo 2 >>library").GetUsage().GetDeclined(); !strings.Contains(why, "has changed while") {
+		t.Errorf("it says %q", why)
+	}
+}
+
+// Bug 8430.
+func TestWhatWasReadThroughAProgramsOwnMountIsNeitherResumedNorReused(t *testing.T) {
+	const read = `mkdir -p m; unshare -rm sh -c "mount --bind $1 m && cat m/library"`
+	m := newMover(t, "commanded")
+	b := shell(read, m.shown)
+	b.Reuse = &api.Reuse{KeepSteps: true}
+	if o := m.run(b); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+		t.Skip("jobs cannot mount here:", o.GetReason())
+	} else if o.GetUsage().GetVetted() {
+		t.Error("it may be reused")
+	}
+	m.b.Program.Command = append(m.b.Program.Command, read)
+	if why := m.leaveAfter("").GetUsage().GetDeclined(); !strings.Contains(why, "changes its mounts") {
+		t.Errorf("it says %q", why)
+	}
+}
+
+// change runs a script in the site's folder.
+func (m *mover) change(script string) {
+	if err := exec.CommandContext(m.t.Context(), "sh", "-ec", `cd "$0"; umask 22; `+script, m.shown).Run(); err != nil {
+		m.t.Error(script, err)
+	}
+}
+
+// leaveAfter makes a change once the program is at its gate, and then gives notice. If a save is declined, the program may end.
+func (m *mover) leaveAfter(script string) outcome {
+	given := make(chan struct{})
+	a := m.runner.NewAttempt(m.b, Options{
+		Notice: Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Hour) }},
+		Stderr: local.WriterFunc(func(p []byte) (int, error) {
+			if strings.Contains(string(p), "ready") {
+				m.change(script)
+				close(given)
+			}
+			return len(p), nil
+		}),
+	})
+	go func() {
+		for ; m.t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if a.Usage().GetDeclined() != "" {
+				_ = os.WriteFile(m.shown+"/gate", nil, 0o644) // or the program never ends
+				return
+			}
+		}
+	}()
+	o := m.finish(a)
+	m.b.Resume, m.b.Id.Attempt = []*api.Resume{{Attempt: 1}}, 2
+	return o
 }

@@ -103,6 +103,11 @@ func New(cfg Config) (*Host, error) {
 	if h.who, err = currentIdentity(); err != nil {
 		return nil, err
 	}
+	if cfg.Confined.GridOnly {
+		if err := h.showOwnName(); err != nil {
+			return nil, err
+		}
+	}
 	for _, path := range cfg.Mounts {
 		if path, err = localpath.Abs(path); err != nil {
 			return nil, err

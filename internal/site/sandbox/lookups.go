@@ -58,6 +58,8 @@ func (l siteLedger) passed(w trace.Way) {
 	case w.Unknown != "":
 		l.write("")
 	case !l.has(w.End):
+	case w.Opened && !l.written[w.End] && identify(w.End) != (fileID{}): // it came by links that the walk has not seen, as from an image
+		l.write("")
 	case w.Listed:
 		l.write(w.End + "/")
 	default:

@@ -474,6 +474,7 @@ limited, adjusted = (
     holds(lambda: resource.setrlimit(resource.RLIMIT_CPU, (999, 999))),
     holds(lambda: libc.adjtimex(ctypes.create_string_buffer(512))),
 )
+reading = holds(lambda: open(shown + "/library"))
 terminal, large = holds(os.openpty), holds(lambda: os.urandom(16 << 20))
 
 
