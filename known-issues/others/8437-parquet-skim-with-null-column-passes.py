@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""A Parquet skim has a column that is a Python list, and its first job keeps no event.
+Right: pyarrow reads the files together, or the skim is refused. CONTROL=1 makes the list an array.
+Needs the Python in $HEP_PREFIX."""
+
+from known_lib import *
+
+DATA = """
+import awkward as ak, numpy as np, uproot
+for i in range(4):
+    event, rng = np.arange(1000) + 1000 * i, np.random.default_rng(i)
+    jets = ak.unflatten(rng.uniform(0, 100, 2000), np.full(1000, 2))
+    columns = {"event": event, "met": rng.uniform(0, 100, 1000), "Jet_pt": jets}
+    with uproot.recreate(f"{i}.root") as file:
+        file.mktree("Events", {"event": "i8", "met": "f8", "Jet_pt": "var * float64"}).extend(columns)
+"""
+SCRIPT = """
+import glob, sys, awkward as ak, numpy as np, pandas as pd, tess
+CONTROL, OPTIONS = sys.argv[1] == "True", {"python": sys.executable, "files_per_job": 1}
+
+def rows(events):
+    kept = events.event[events.event >= 1000]
+    numbers = [int(one) for one in kept]
+    return {"event": kept, "n": np.array(numbers, int) if CONTROL else numbers}
+
+import pyarrow as pa, pyarrow.parquet as pq
+try:
+    (task := tess.map(rows, "ev", write="o.parquet", **OPTIONS)).result()
+    task.get("got")
+    pq.read_table(sorted(glob.glob("got/*/o.parquet")))
+except tess.TaskFailed as error:
+    assert "cannot be read together" in str(error), error
+except pa.ArrowException as error:
+    print("the skim has passed, and pyarrow says:", error)
+"""
+
+
+def main():
+    prefix = os.environ["HEP_PREFIX"]
+    python = f"{prefix}/bin/python3"
+    with tempfile.TemporaryDirectory() as archive:
+        (folder := Path(archive, "ev")).mkdir()
+        subprocess.run([python, "-c", DATA], cwd=folder, check=True)
+        with small("--mount", prefix, "--archive", archive, lease="6s") as g:
+            g.admin.ok("dataset", "add", "ev", "ev/")
+            source = Path(os.environ.get("TESS_SRC") or Path(__file__).resolve().parents[1]) / "python/src"
+            env = {**os.environ, "TESS_CONFIG": str(g.admin.config), "PYTHONPATH": str(source)}
+            env["PATH"] += f":{prefix}/bin"
+            (home := g.work / "home").mkdir()
+            (home / "work.py").write_text(SCRIPT)
+            command = [python, "work.py", str(CONTROL)]
+            said = subprocess.run(command, cwd=home, env=env, capture_output=True, text=True, timeout=110, check=True)
+            failed(said.stdout) if said.stdout else passed("it is right")
+
+
+case(main)
