@@ -28,7 +28,7 @@ func newStoreCommand() *cobra.Command {
 	cmd.AddCommand(newStoreInitCommand())
 	cmd.Flags().Var(&size, "size", "the most to keep in --dir, or on each disk that names no size (default: all of the disk but 0.5%, at most 4GiB)")
 	cmd.Flags().Var(&further, "disk", "a folder on a disk of its own, `DIR[=SIZE]`, to take new objects in place of --dir; repeat it for each disk")
-	cmd.Flags().Var(&scrub, "scrub-rate", "how much to read and verify each second in the background (default: enough to read everything in a week, and at least 50MiB)")
+	cmd.Flags().Var(&scrub, "scrub-rate", "how much to read and verify each second in the background (default: enough to read everything in a week, or sooner with two copies, and at least 50MiB)")
 	return cmd
 }
 
