@@ -44,6 +44,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Links that stood idle after an election](idle-links-after-an-election.md)
 - [Parked outputs after a cut, and writers on thin links](parked-outputs.md)
 - [What a piece really costs](what-a-piece-costs.md)
+- [Three rules for the scheduler](three-rules.md)
 
 ## The queue and the matchmakers
 
@@ -83,6 +84,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Old tasks' records move to the stores](old-tasks.md)
 - [Sites renew their tokens, and changes leave a trail](token-renewal.md)
 - [Recording where the hours went](hours.md)
+- [A history is given up only on proof](history-on-proof.md)
 
 ## Caches, origins and stores
 
@@ -127,6 +129,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Plain blocks, encrypted once](plain-blocks.md)
 - [Storing each piece of a save once, and sealing it](saves-once.md)
 - [Filling links while caches serve](links-while-caches-serve.md)
+- [A delivery counts only where it was done](moves.md)
+- [Who has a say in a file's hash](who-has-a-say.md)
 
 ## Pilots and jobs
 
@@ -169,6 +173,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Saving unmodified programs](saving-unmodified-programs.md)
 - [Confining jobs: ranges, the grid only, and pinned cores](confinement.md)
 - [A downtime is the end of a pilot's time](downtimes.md)
+- [One walk for every name](one-walk-for-every-name.md)
+- [What counts as meeting a site's bar](what-counts-as-a-bar.md)
 
 ## Commands and clients
 
@@ -193,6 +199,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [A client for laptops: macOS and `tess://`](laptops.md)
 - [Selecting tasks by name](campaigns.md)
 - [Skims from Python, and Parquet](skims.md)
+- [A map has one verdict](one-verdict.md)
 
 ## Testing and measuring
 
