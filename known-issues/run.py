@@ -17,16 +17,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-LIMIT_S = 300
+QUICK, LONG = sorted(HERE.glob("[0-9]*")), sorted(HERE.glob("*/[0-9]*"))
+LIMIT_S = 1200
 SHOWS, GONE, BROKE = "expected failure", "did not show", "BROKE"
 
 
 def run(script: Path, logs: Path) -> str:
     env = {**os.environ, "TESS_SRC": str(HERE.parent), "GOMAXPROCS": "4", "PYTHONDONTWRITEBYTECODE": "1"}
+    env["PYTHONPATH"] = str(HERE)
     log, began = logs / f"{script.name}.log", time.monotonic()
     with log.open("w") as out:
         interpreter = "bash" if script.suffix == ".sh" else sys.executable
-        case = subprocess.Popen([interpreter, script], env=env, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
+        case = subprocess.Popen(
+            [interpreter, script], cwd=HERE.parent, env=env, stdin=subprocess.DEVNULL, stdout=out, stderr=out
+        )
         for ending in (signal.SIGINT, signal.SIGKILL):  # the first lets it stop its grid
             try:
                 case.wait(LIMIT_S if ending == signal.SIGINT else 30)
@@ -53,20 +57,23 @@ def untested() -> set[str]:
     tests = [*HERE.parent.glob("internal/**/*_test.go"), *HERE.parent.glob("python/tests/*.py")]
     named = {number for test in tests for number in re.findall(r'"(\d+): ', test.read_text())}
     opening = (HERE.parent / "docs/known-issues.md").read_text().partition("\n## ")[0]
-    return listed() - named - {bug(script) for script in HERE.glob("[0-9]*")} - set(re.findall(r"\d+", opening))
+    return listed() - named - {bug(script) for script in QUICK + LONG} - set(re.findall(r"\d+", opening))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("bugs", nargs="*", help="numbers; by default all")
+    parser.add_argument("bugs", nargs="*", help="numbers; by default those of the scripts in this folder")
+    parser.add_argument("--all", action="store_true", help="those in its folders too, which take an hour")
     parser.add_argument("-j", type=int, default=max((os.cpu_count() or 1) // 2, 1), help="how many run at once")
     options = parser.parse_args()
-    scripts = sorted(HERE.glob("[0-9]*"))
+    scripts = QUICK + LONG
     if unlisted := {bug(script) for script in scripts} - listed():
         sys.exit(f"docs/known-issues.md lacks {', '.join(sorted(unlisted))}")
     if lacking := untested():
         sys.exit(f"no test names {', '.join(sorted(lacking))}, and docs/known-issues.md does not say so")
-    chosen = [script for script in scripts if bug(script) in options.bugs or not options.bugs]
+    chosen = [script for script in scripts if bug(script) in options.bugs]
+    if not options.bugs:
+        chosen = scripts if options.all else QUICK
     logs = Path(tempfile.mkdtemp(prefix="tess-known-issues-"))
     with ThreadPoolExecutor(options.j) as pool:
         verdicts = list(pool.map(lambda script: run(script, logs), chosen))
