@@ -1,3 +1,4 @@
+import fnmatch
 import os
 import shutil
 import subprocess
@@ -179,3 +180,15 @@ def test_a_name_of_digits_is_no_tasks_number():
     assert tess.tasks(f"m{first.id}") == [named]
     with pytest.raises(tess.UsageError, match="empty"):
         tess.tasks(state=[])
+
+
+def test_a_name_of_digits_from_release_09_is_matched_whole(monkeypatch):
+    """The leader now refuses such names, so the command's answers are given here."""
+    names = {3: "10", 2: "1", 1: "x"}
+
+    def statuses(pattern, _state):
+        fits = [int(pattern)] if pattern.isdigit() else [t for t in names if fnmatch.fnmatchcase(names[t], pattern)]
+        return [{"task": task, "name": names[task]} for task in fits]
+
+    monkeypatch.setattr(tess.campaigns, "_statuses", statuses)
+    assert [task.id for task in tess.tasks("1")] == [2]
