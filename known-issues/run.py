@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-QUICK, LONG = sorted(HERE.glob("[0-9]*")), sorted(HERE.glob("*/[0-9]*"))
+QUICK, LONG = sorted(HERE.glob("[0-9]*")), sorted(HERE.glob("[a-z]*/[0-9]*-*"))
 LIMIT_S = 1200
 SHOWS, GONE, BROKE = "expected failure", "did not show", "BROKE"
 
