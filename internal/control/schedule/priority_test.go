@@ -3,6 +3,8 @@ package schedule
 import (
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/state"
 )
 
 // order runs every job on one slot, and returns their tasks in the order in which they started.
@@ -64,6 +66,41 @@ func TestTheInputsOfAUsersHigherPriorityCrossTheLinkFirst(t *testing.T) {
 		g.expect()
 		if first := g.orders[0].Stage[0].File; first != raised+1 {
 			t.Errorf("file %d came before file %d", first, raised+1)
+		}
+	}
+}
+
+// Bugs 8450 and 8451. In one region all jobs are on one board, so these need two.
+func TestNeitherAPriorityNorAStreamPassesAnotherUsersJobsThatCouldRunAnywhere(t *testing.T) {
+	for name, submit := range map[string]func(g *rig){
+		"priority": func(g *rig) {
+			g.submit(Task{User: "ann", Priority: 1}, many(3000, Job{Estimate: jobS})...)
+			g.submit(Task{User: "ann"}, many(3000, Job{Estimate: jobS})...)
+		},
+		"stream": func(g *rig) {
+			jobs := cold(1, 3000, jobS)
+			task := g.submit(Task{User: "ann", Streams: true}, jobs...)
+			g.tasks[task].Appetite = state.Appetite{Read: 1, Of: 1000, Missed: 1, Lacked: 1000}
+		},
+	} {
+		g := newRig(t, Config{Links: map[string]float64{"a": gib, "b": gib}})
+		for _, region := range []string{"a", "b"} {
+			g.hold(region)
+			g.join(Machine{Resources: Resources{Cores: 6}, Region: region})
+		}
+		starts := func(of uint64) (n int) {
+			for range 200 {
+				if g.pass(1); g.finish(jobS/12).ID.Task == of {
+					n++
+				}
+			}
+			return n
+		}
+		submit(g)
+		g.pass(5)
+		starts(0)
+		if his := starts(g.submit(Task{User: "bob"}, many(3000, Job{Estimate: jobS})...)); his < 80 {
+			t.Errorf("%s: bob, who had used nothing, had %d of 200 starts", name, his)
 		}
 	}
 }

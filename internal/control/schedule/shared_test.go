@@ -243,3 +243,21 @@ func TestAReservedPilotIsNotLeftIdleByAJobThatWasWronglyThoughtShort(t *testing.
 		t.Errorf("the pilot runs %v", g.running)
 	}
 }
+
+// Bug 8455.
+func TestGatheringRoomForALargeJobLetsInAFewWithLittleInput(t *testing.T) {
+	g := newRig(t, Config{})
+	g.hold("a", span(1, 200)...)
+	g.SetTraffic("a", Traffic{Capacity: 1000 * gib, Pinnable: 50 * gib})
+	g.join(Machine{Resources: Resources{Cores: 12}, Region: "a"})
+	for i, files := range [][]uint64{span(1, 41), span(41, 61)} {
+		j := reading(files...)
+		j.Estimate = 3600
+		g.submit(Task{User: fmt.Sprint("u", i)}, j)
+		g.pass(20 * lease)
+	}
+	g.submit(Task{User: "bob"}, cold(101, 6, 3600)...)
+	if bound := g.pass(2 * lease); len(bound) != 2 {
+		t.Errorf("%d jobs of 1 GiB started, where 20 GiB are being gathered", len(bound))
+	}
+}

@@ -77,21 +77,25 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	}
 	firmness, off := m.putsOff(j, r, regret)
 	turn, favoured := m.favour(j, r, regret)
-	switch ordered := j.Task.Owner.HasPriorities(); {
+	rank := rankAmongOwn(j, regret)
+	if favoured {
+		rank = -state.Never
+	}
+	switch {
 	case off:
 		return state.SurplusTier, coarse(-firmness)
 	case favoured && m.MayJump(j):
 		return state.TurnTier, coarse(turn)
 	case j.Task.Soon(), m.InTurn(j.Task) && regret > -m.Weights.Yield:
 		return state.TurnTier, coarse(j.Task.Turn)
-	case favoured, j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
+	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
 		return state.AnchoredTier, -state.Never
-	case regret < -m.Weights.Yield && !ordered:
+	case regret < -m.Weights.Yield && !favoured && !j.Task.Owner.HasPriorities():
 		return state.SurplusTier, coarse(-firmness)
-	case regret >= m.Weights.Anchored || ordered && !j.Outranked():
-		return state.AnchoredTier, rankAmongOwn(j, regret)
+	case regret >= m.Weights.Anchored:
+		return state.AnchoredTier, rank
 	}
-	return state.MobileTier, rankAmongOwn(j, regret)
+	return state.MobileTier, rank
 }
 
 // favour returns the turn of a job that should go before its task's: one that has booked a part of r's link, could end the night, or is a scout.

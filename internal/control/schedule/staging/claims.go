@@ -71,7 +71,9 @@ func (p *Stager) givesWay(j *state.Job, r *state.Region) bool {
 }
 
 // Running jobs may pin only a part of a cache, so jobs with small inputs could keep one with large inputs out for ever.
-// Room is therefore gathered as cores are: for one job at a time, and only while pilots ask for it. Jobs that should end first still start.
+// Room is therefore gathered as cores are: for one job at a time, and only while pilots ask for it. Jobs that should end first still start,
+// and so do others while their inputs together are under one part in slightPart of that room.
+const slightPart = 8
 
 // beginPinning takes a job that has just been refused for want of room in r.
 func (p *Stager) beginPinning(j *state.Job, r *state.Region) {
@@ -83,7 +85,7 @@ func (p *Stager) beginPinning(j *state.Job, r *state.Region) {
 	}
 	switch {
 	case !p.pinning(r):
-		r.Pinning, r.PinSince = j, p.Now
+		r.Pinning, r.PinSince, r.PinLent = j, p.Now, 0
 	case r.Pinning != j || p.Now < r.PinAsked+p.Config.Lease/2:
 		return
 	}
@@ -104,8 +106,13 @@ func (p *Stager) pinning(r *state.Region) bool {
 	return r.Pinning != nil && p.Now < r.PinAsked+2*p.Config.Lease
 }
 
-// delaysPinning reports whether j would take room that is being gathered for a larger job.
+// delaysPinning reports whether j must leave alone the room that is being gathered for a larger job.
 func (p *Stager) delaysPinning(j *state.Job, r *state.Region) bool {
+	return p.takesGathered(j, r) && r.PinLent+j.Wants > r.Pinning.Wants/slightPart
+}
+
+// takesGathered reports whether j would still have some of that room when it is needed.
+func (p *Stager) takesGathered(j *state.Job, r *state.Region) bool {
 	if !p.pinning(r) || r.Busy == 0 || j.Wants >= r.Pinning.Wants || j.EndsWithin(r.PinnedBy-p.Now) {
 		return false
 	}

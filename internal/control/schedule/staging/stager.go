@@ -67,6 +67,9 @@ func (p *Stager) Started(j *state.Job, r *state.Region) {
 		in.File.Reads = min(in.File.Reads+1, 2)
 		in.File.Scan.Read(j.Task)
 	}
+	if p.takesGathered(j, r) {
+		r.PinLent += j.Wants
+	}
 	p.Pin(j, r)
 }
 

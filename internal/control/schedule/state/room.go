@@ -38,6 +38,7 @@ type cacheSpace struct {
 	// The job for which running jobs' room is being gathered, since when, when it last asked, and when that room is expected.
 	Pinning                      *Job
 	PinSince, PinAsked, PinnedBy float64
+	PinLent                      int64 // the bytes that jobs have taken meanwhile, and may still hold then
 }
 
 // Resize brings the sums of r's caches up to date.
