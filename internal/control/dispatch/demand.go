@@ -41,6 +41,7 @@ type factory struct {
 	known    map[string]bool  // its pilots that were heard then
 	recent   []berth          // of the last of them that were new, oldest first
 	quiet    int              // offers since the last
+	welcome  bool             // the last came while its host took work
 	token    string           // its id
 	key      uint32           // the oldest that it or its coming pilots need
 	stake
@@ -136,13 +137,14 @@ func priced(h *api.Holding) bool {
 // noteHosts carries on from the factory's last offer.
 func (f *factory) noteHosts(s *site, name string) {
 	last := cmp.Or(s.factories[name], &factory{})
-	f.known, f.recent, f.quiet = map[string]bool{}, last.recent, last.quiet+1
+	f.known, f.recent, f.quiet, f.welcome = map[string]bool{}, last.recent, last.quiet+1, last.welcome
 	for _, p := range s.pilots {
 		if madeBy(name, p.name) && p.request != nil {
 			f.known[p.name] = true
 			if !last.known[p.name] {
 				newest := berth{p.request.GetMachine().GetHost(), p.request.GetUser()}
 				f.recent, f.quiet = append(f.recent[max(len(f.recent)-recentPilots+1, 0):], newest), 0
+				f.welcome = s.stateOf(newest.host) < finishing
 			}
 		}
 	}
@@ -154,8 +156,9 @@ func (f *factory) settled(cycles int) bool {
 	return n >= 1 && slices.Contains(f.recent[:n], f.recent[n]) && f.quiet < cycles
 }
 
+// landsOnDrained needs a pilot that came during the drain, since the batch system may have been told of it too.
 func (f *factory) landsOnDrained(s *site) bool {
-	return f.settled(drainedCycles) && !slices.ContainsFunc(f.recent, func(b berth) bool { return s.stateOf(b.host) < finishing })
+	return !f.welcome && f.settled(drainedCycles) && !slices.ContainsFunc(f.recent, func(b berth) bool { return s.stateOf(b.host) < finishing })
 }
 
 // likely returns what the factory's next pilot may be like if it takes work, if that is known. m is what it offers.

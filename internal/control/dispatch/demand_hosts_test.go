@@ -84,3 +84,25 @@ func TestAFactoryPausesOnlyWhileAllItsPilotsLandOnDrainedHosts(t *testing.T) {
 		t.Errorf("work is expected for %v", likely)
 	}
 }
+
+// Bug 8456.
+func TestAFactoryDoesNotPauseForPilotsThatCameBeforeTheDrain(t *testing.T) {
+	s := &site{name: "s", pilots: map[string]*pilot{}, factories: map[string]*factory{}}
+	pauses := func(newcomers ...string) bool {
+		for _, name := range newcomers {
+			s.pilots[name] = &pilot{name: name, request: &api.SyncRequest{Machine: &api.Machine{Host: "a"}}}
+		}
+		f := &factory{}
+		f.noteHosts(s, "f")
+		s.factories["f"] = f
+		return f.landsOnDrained(s)
+	}
+	pauses("f-1", "f-2")
+	s.downtimes = []downtime{{Downtime: &api.Downtime{Site: "s", Host: "a"}, stage: finishing}}
+	if pauses() {
+		t.Error("it pauses, though its next pilot may go to another host")
+	}
+	if !pauses("f-3") || !pauses() {
+		t.Error("it goes on, though a pilot has come to the drained host")
+	}
+}
