@@ -108,3 +108,13 @@ func TestAProgramThatStaysUpNeverGetsTwoFilesUnderOnePath(t *testing.T) {
 	b.Id.Job, b.Inputs = 4, []*api.Input{m.input("run2/events", "two")}
 	m.run(b).gives(map[string]string{"out": "2 two\n"})
 }
+
+// Bugs 8530 and 8531. Nothing answers or watches the reads of a file that was opened in an earlier attempt.
+func TestAProgramThatStaysUpGetsANewPathInEachAttempt(t *testing.T) {
+	m := newMachine(t)
+	b := staying(m, `[ "$input" = "$loaded" ] || opened=$n; loaded=$input; echo $n $opened >out`)
+	b.Inputs = []*api.Input{m.input("events", "one")}
+	m.run(b).gives(map[string]string{"out": "1 1\n"})
+	b.Id.Attempt++
+	m.run(b).gives(map[string]string{"out": "2 2\n"})
+}

@@ -36,7 +36,8 @@ func (in *paths) bytes() (total int64) {
 func (in *paths) name(i int) string { return in.box.Inside(in.path(i)) }
 
 // path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
-// A program that stays up sees several jobs' inputs, and may take two of one path for one file.
+// A program that stays up sees several attempts' inputs, and may keep a file open while its path stays the same. Only that file's own
+// attempt answers and watches its reads, so no two attempts share a path.
 func (in *paths) path(i int) string {
 	if in.common {
 		return in.commonPath(i)
@@ -49,7 +50,8 @@ func (in *paths) path(i int) string {
 		folder += "-later"
 	}
 	if in.Plan.StaysUp() {
-		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)
+		id := in.Binding.GetId()
+		folder = fmt.Sprintf("%d.%d-%d.%s", id.GetJob(), id.GetPiece(), id.GetAttempt(), folder)
 	}
 	if in.Mounted || in.Binding.GetProgram().StreamsFiles() {
 		folder = filepath.Join(sandbox.FuseFolder, folder)
