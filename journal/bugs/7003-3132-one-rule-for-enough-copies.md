@@ -16,3 +16,5 @@ Taking all such stores for one site would be safer still, but a grid with none n
 **Tests.** `store.TestCopiesThatStayAtOneSiteAreCountedThoughNoStoreCanMendThem`, `matchmaker.TestAStoreIsNotRemovedWhileOutputsWouldBeLeftAtOneSite` and `placement.TestAStoreThatNamesNoSiteIsAtThatOfItsMachine`.
 
 **Cost.** A removal waits while the other sites' stores are full or down. A store without a site takes no second copy for another on its machine, unless the grid has no other site.
+
+**A wrong test.** `TestCopiesThatStayAtOneSiteAreCountedThoughNoStoreCanMendThem` first demanded that one store count all ten objects, and failed about one run in two. An object is counted by the store that had it from the start; one that is sent a copy after its own survey does not count it again. The two stores' counts were never below their own 3 and 7, and one count is enough to refuse a removal. The test now names objects that all begin on the store which it asks.

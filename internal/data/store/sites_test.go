@@ -66,10 +66,14 @@ func TestCopiesThatStayAtOneSiteAreCountedThoughNoStoreCanMendThem(t *testing.T)
 	t.Parallel()
 	g := newGrid(t, Config{}, "s0", "s0", "s1", "s2")
 	g.stores[3].stop()
-	all := g.putMany(1, 10)
+	s, all := g.stores[0], make([]string, 10)
+	for i := range all { // an object is counted by the store that has had it from the start, which then sends the copy
+		all[i] = g.named(i+1, s, 0)
+		_, err := g.put(all[i], output(all[i]).Parcel(t))
+		check(t, err)
+	}
 	_, err := g.Registry.SetNodeState(t.Context(), &api.SetNodeStateRequest{Name: g.stores[2].Name, State: api.SetNodeStateRequest_STATE_DRAINING})
 	check(t, err)
-	s := g.stores[0]
 	atOneSite := func(n int) func() bool {
 		return func() bool {
 			standing := g.client.Holds(t.Context(), s.Token(auth.Store), []*api.Node{g.Directory().Node(s.Name)}, nil)[s.Name].Standing

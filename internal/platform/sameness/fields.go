@@ -43,7 +43,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 		always: "program needs no_job_number",
 		ignored: "bundle image software " + // by their content: see package reuse
 			"datasets files_per_job size_per_job count jobs each max_jobs input_tasks glob gather with friends " + // by the bindings that they lead to
-			"name no_hold private after skip_failed skip_failed_percent text hard_time final_exit priority keeping reuse",
+			"name no_hold private after skip_failed skip_failed_percent text hard_time final_exit priority keeping reuse needs_verdict",
 	},
 	"Program": {
 		always: "command env outputs stream stream_as slices checkpoint image_path save_signal result entries entries_per_step also_read strict_inputs " +
