@@ -142,14 +142,14 @@ func (svc *Service) ForgetFiles(ctx context.Context, req *api.ForgetFilesRequest
 // unlisted returns the catalogue's paths at or under top that an origin does not show now. So naming too high a folder forgets nothing that is there.
 func (svc *Service) unlisted(ctx context.Context, origin *api.Node, top string) ([]string, error) {
 	ls := svc.newLister(false)
-	ls.lenient = true // a server without listings shows nothing under a folder
+	ls.lenient = true // a server without listings refuses a folder
 	defer ls.close()
-	l, err := ls.askOrigins(ctx, []*api.Node{origin}, []string{top}, nil)
+	l, err := ls.listOrigin(ctx, origin, []string{top}, nil, ls.grow)
 	if err != nil {
-		return nil, err
+		return nil, originError(origin, err)
 	}
 	listed := pathsOf(l.files)
-	return frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (gone []string, _ error) {
+	gone, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (gone []string, _ error) {
 		known := false
 		err := catalog.EachNamedUnder(r, top, func(name string, _ catalog.Copies) error {
 			if known = true; !listed[name] {
@@ -165,4 +165,29 @@ func (svc *Service) unlisted(ctx context.Context, origin *api.Node, top string) 
 		}
 		return gone, err
 	})
+	// A server without listings may pass a folder's index page off as a file.
+	sawAll := l.refused[top] == "" && l.unproven[top] == "" && !listed[top]
+	if err != nil || sawAll {
+		return gone, err
+	}
+	return ls.notFound(ctx, origin, gone)
+}
+
+// notFound asks an origin for each of some files by name, and returns those that it does not find. It fails if the origin cannot look for one.
+func (ls *lister) notFound(ctx context.Context, origin *api.Node, names []string) (gone []string, _ error) {
+	for page := range slices.Chunk(names, catalog.PageSize) {
+		l, err := ls.listOrigin(ctx, origin, page, nil, ls.grow)
+		if err != nil {
+			return nil, originError(origin, err)
+		}
+		found := pathsOf(l.files)
+		for _, name := range page {
+			if cause := l.refused[name]; cause != "" {
+				return nil, invalid("nothing is forgotten, since the origin %s cannot tell whether it has %q: %s. Mend that, or name another folder", origin.GetName(), name, cause)
+			} else if !found[name] {
+				gone = append(gone, name)
+			}
+		}
+	}
+	return gone, nil
 }

@@ -104,3 +104,19 @@ func TestAnOriginWithOtherFilesThatMissedAFirstReadCanBeRetired(t *testing.T) {
 	g.Run("admin", "node", "drain", "origin-0")
 	g.awaitProblem("")
 }
+
+// Bug 8497.
+func TestAFileThatWasReplacedByOneOfAnotherSizeHoldsUpNoDrain(t *testing.T) {
+	t.Parallel()
+	g, b, c := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir(), t.TempDir()
+	g.Write(g.Archive, "run/f", []byte("good"))
+	g.Write(b, "run/f", []byte("good"))
+	g.gives("good", g.add("run"), "run/f")
+	g.addOrigin("b", b, "--hash-ahead=false")
+	g.retire("origin-0")
+	g.Write(c, "run/f", []byte("better"))
+	g.addOrigin("c", c, "--hash-ahead=false")
+	g.refuses("no origin but b", "admin", "node", "remove", "b") // it has the last copy
+	g.Write(b, "run/f", []byte("better"))
+	g.retire("b")
+}

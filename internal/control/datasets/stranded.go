@@ -348,8 +348,13 @@ func (svc *Service) awayFrom(ctx context.Context, drained []*api.Node, of string
 	for _, f := range files {
 		paths = append(paths, f.GetPath())
 	}
-	gone := map[copyAt]bool{}
+	gone, sizes := map[copyAt]bool{}, map[copyAt]int64{}
 	svc.lookUp(ctx, drained, paths, func(origin string, l originListing) {
+		for _, f := range l.files {
+			if l.unproven[f.GetPath()] == "" {
+				sizes[copyAt{origin, f.GetPath()}] = f.GetSize()
+			}
+		}
 		for path, missing := range l.missing {
 			gone[copyAt{origin, path}] = missing && l.noFolder[path] == "" && l.unproven[path] == ""
 		}
@@ -359,7 +364,9 @@ func (svc *Service) awayFrom(ctx context.Context, drained []*api.Node, of string
 		vouched, failure := catalog.Vouched(r, f.GetId())
 		for _, n := range holders(drained, f) {
 			name := n.GetName()
-			if vouched && !past.IsGoneFrom(name) && !gone[copyAt{name, f.GetPath()}] {
+			size, shown := sizes[copyAt{name, f.GetPath()}]
+			replaced := shown && size != f.GetSize()
+			if vouched && !past.IsGoneFrom(name) && !gone[copyAt{name, f.GetPath()}] && !replaced {
 				problem = fmt.Sprintf("no origin shows %q of %s, which %s is to hand over. %s", f.GetPath(), of, name, content.ForgetAdvice(name, path.Dir(f.GetPath())))
 			}
 		}
