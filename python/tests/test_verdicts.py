@@ -6,6 +6,7 @@ import struct
 import subprocess
 import sys
 import time
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -128,6 +129,78 @@ def test_a_retrys_jobs_are_compared_with_the_files_that_it_sent(tmp_path, monkey
         assert task.result() == total
 
 
+def until_judged(task):
+    while task.status()["verdict"]["state"] in ("pending", "due"):
+        time.sleep(0.1)
+
+
+@pytest.mark.parametrize("scale", [1, 5])
+def test_a_sessions_consent_does_not_cover_a_later_retry(tmp_path, monkeypatch, scale):
+    monkeypatch.chdir(tmp_path)
+    cuts = functools.cache(lambda: {})
+
+    def scaled(events):
+        return tess.Sum(len(events) * (events.number[0] < 1000 or int(np.loadtxt("gain")) * cuts().get("scale", 1)))
+
+    def start():
+        return tess.map(scaled, "tree", files_per_job=1, key=f"retried at {scale}")
+
+    with pytest.raises(tess.TaskFailed, match="gain"):
+        (first := start()).wait()
+    until_judged(first)
+    assert first.status()["verdict"]["state"] == "passed"
+    cuts()["scale"] = scale
+    monkeypatch.setattr(judging, "attend", lambda *_: None)  # so that the first call's judge is the one to be heard
+    second = start()
+    (tmp_path / "gain").write_text("1")
+    subprocess.run(["tess", "retry", str(second.id), "--send=gain"], check=True)
+    with pytest.raises(tess.TaskFailed, match=LOST) if scale > 1 else pytest.warns(match="other files"):
+        assert second.result() == 3800
+
+
+@pytest.mark.parametrize("is_sent", [False, True])
+def test_a_file_that_a_retry_leaves_out_refuses_the_map(tmp_path, monkeypatch, is_sent):
+    monkeypatch.chdir(tmp_path)
+
+    def select(events):
+        least = int(np.loadtxt("cut")) if os.path.exists("cut") else 0
+        return tess.Sum(len(events[events.number >= least]) * int(np.loadtxt("gain")))
+
+    with pytest.raises(tess.TaskFailed, match="gain"):
+        (task := tess.map(select, "tree")).wait()
+    (tmp_path / "cut").write_text("9999")
+    (tmp_path / "gain").write_text("1")
+    subprocess.run(["tess", "retry", str(task.id), "--send=gain", *["--send=cut"] * is_sent], check=True)
+    with nullcontext() if is_sent else pytest.raises(tess.TaskFailed, match=f"cannot see {tmp_path}/cut"):
+        assert task.result() == 0
+
+
+def test_a_retry_that_sends_nothing_is_compared_with_the_first_files(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "gain").write_text("2")
+    gate = tess.submit(["test", "-e", "open"], estimate="1s", final_exit=1)
+    with pytest.raises(tess.TaskFailed):
+        gate.wait()
+    task = tess.map(lambda events: tess.Sum(len(events) * int(np.loadtxt("gain"))), "tree", send="gain", after=gate)
+    (tmp_path / "gain").write_text("3")
+    (tmp_path / "open").touch()
+    subprocess.run(["tess", "retry", str(task.id), "--memory=1GB"], check=True)  # which takes over all its jobs
+    subprocess.run(["tess", "retry", str(gate.id), "--send=open"], check=True)
+    assert task.result() == 7600
+
+
+def test_a_passed_map_is_taken_up_with_a_warning_when_its_inputs_have_gone():
+    skim = tess.map(lambda events: events, "tree", columns="number", write="skim.root")
+    skim.wait()
+    start = functools.partial(tess.map, count, input_task=skim, key=f"count of {skim.id}")
+    assert start().result() == 3800
+    subprocess.run(["tess", "rm", str(skim.id)], check=True)
+    with pytest.warns(tess.Unchecked, match="inputs could not be read"):
+        again = start()
+    with pytest.warns(tess.Unchecked, match="inputs could not be read"):
+        assert again.result() == 3800
+
+
 def test_a_module_that_the_function_imports_may_be_edited_meanwhile(tmp_path):
     (tmp_path / "late.py").write_text("SCALE = 1")
     script = """import pathlib, tess
@@ -225,3 +298,27 @@ def test_a_project_in_the_environments_folder_is_no_part_of_it(tmp_path):
         f"import sys\nsys.prefix = {str(tmp_path)!r}\nfrom {ledger.__name__} import unseen\nprint(*unseen({lacks}))"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == f"{tmp_path}/cut.txt\n"
+
+
+@pytest.mark.xfail(reason="8514: the judge does not fetch what a retry sent", raises=tess.TaskFailed, strict=True)
+def test_a_retry_may_send_a_mended_copy_from_another_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "gain").write_text("two")
+    with pytest.raises(tess.TaskFailed, match="ValueError"):
+        (task := tess.map(lambda events: tess.Sum(len(events) * int(np.loadtxt("gain"))), "tree", send="gain")).wait()
+    (tmp_path / "mended").mkdir()
+    (tmp_path / "mended/gain").write_text("2")
+    subprocess.run(["tess", "retry", str(task.id), f"--send={tmp_path}/mended/gain"], check=True)
+    assert task.result() == 7600
+
+
+@pytest.mark.xfail(reason="8516: awkward's Arrow types are not loaded as data", raises=tess.TaskFailed, strict=True)
+def test_a_map_may_return_the_arrow_table_of_an_awkward_array():
+    pytest.importorskip("pyarrow")
+
+    def table(events):
+        import awkward
+
+        return awkward.to_arrow_table(events[:1])
+
+    assert len(tess.map(table, "tree", columns="number", reduce=lambda a, b: a).result()) == 1

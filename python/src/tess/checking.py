@@ -158,7 +158,14 @@ class Caller:
         self.variables, self.classes, self._own = sent.variables, sent.classes, {*sent.plan.sources, "__main__"}
         self._working, self._names = os.getcwd(), set(os.listdir())
         self._sources = [one.file for one in sent.plan.sources.values() if one.file]
-        self.has_passed = mmap.mmap(-1, 1)  # whether its judge has passed the map; all its forks share this
+        self._consent = mmap.mmap(-1, 8)  # which all its forks share
+
+    def consent(self, retries: int) -> None:
+        """Note that this session has passed the outputs that its map has with so many retries."""
+        self._consent[:] = (retries + 1).to_bytes(8)
+
+    def has_consented(self, retries: int) -> bool:
+        return int.from_bytes(self._consent[:]) == retries + 1
 
     def leave_fork(
         self, work: parcel.Work, members: dict[str, bytes], check: bool | float, serve: Callable[..., object]
@@ -178,12 +185,13 @@ class Caller:
             for name in ("_work", "_members", "_files"):  # which only the fork needs
                 vars(self).pop(name, None)
 
-    def _is_older(self, path: str) -> bool:
-        return os.path.relpath(path, self._working).split("/")[0] in (*self._names, ".", "..")
+    def _has_come_since(self, path: str, is_resent: bool) -> bool:
+        """The jobs of a retry that sent files are held against the working folder as it is now."""
+        return not is_resent and os.path.relpath(path, self._working).split("/")[0] not in (*self._names, ".", "..")
 
-    def unseen(self, lacks: set[ledger.Lack]) -> list[str]:
+    def unseen(self, lacks: set[ledger.Lack], is_resent: bool = False) -> list[str]:
         """Return the paths that the jobs lacked, but for those that have come into the working folder since."""
-        return list(filter(self._is_older, ledger.unseen(lacks)))
+        return [path for path in ledger.unseen(lacks) if not self._has_come_since(path, is_resent)]
 
     def compare(
         self, task: int, jobs: Mapping[int, Mapping[str, Any]], evidence: Evidence, is_resent: bool = False
@@ -193,13 +201,14 @@ class Caller:
             return Verdict()
         needed = list({id(one): one for one in (witnesses[0], witness.longest(witnesses))}.values())
         further = [one for one in witnesses if one not in needed and one.seconds <= self._seconds]
-        later = [path for path in ledger.unseen(evidence.lacks) if not self._is_older(path)]
+        later = [path for path in ledger.unseen(evidence.lacks) if self._has_come_since(path, is_resent)]
         self._changed = [*self._files.changed(is_resent), *later]
         try:
             with rereading.serving(task, self._has_with) as self._inputs:
                 chosen = [self._inputs.locate(one, jobs[one.job], self._work) for one in (*needed, *further)]
+                lacked = self.unseen(evidence.import_lacks, is_resent)
                 try:
-                    verdict, repeated = self._judge(chosen, len(needed), self.unseen(evidence.import_lacks))
+                    verdict, repeated = self._judge(chosen, len(needed), lacked)
                 except forks.Failed as error:
                     self._inputs.check()
                     return Verdict(unmade=f"in a copy of the session with no network, the function {error}")

@@ -76,18 +76,18 @@ def _give(task: int, retries: int, caller: checking.Caller) -> Any:
             return run("status", "--json", str(task))
 
     with forks.every(_BEAT, lambda: tell("due")):
-        found = _finding(task, caller)
+        found = _finding(task, caller, _TRIES)
     if found.is_unread:  # which says nothing of the outputs, so it is tried again
         return json.loads(tell("lapsed", found.unmade))
     if refusal := _refusal(found):
         return json.loads(tell("refused", refusal))
-    caller.has_passed[0] = True
+    caller.consent(retries)
     return json.loads(tell("passed", found.doubt))
 
 
-def _finding(task: int, caller: checking.Caller) -> checking.Verdict:
+def _finding(task: int, caller: checking.Caller, tries: int) -> checking.Verdict:
     try:
-        return _find(task, caller)
+        return _find(task, caller, tries)
     except Unavailable:
         raise
     except Exception as error:  # from any class that the records have
@@ -100,9 +100,18 @@ def _refusal(found: checking.Verdict) -> str:
     return found.wrong or found.kept or unmade
 
 
-def objection(caller: checking.Caller, task: int) -> str:
-    """Say why this session would not have passed a task that the judge of another, with the same key, may have."""
-    return "" if caller.has_passed[0] else _refusal(_finding(task, caller))
+def objection(caller: checking.Caller, task: int, retries: int) -> tuple[str, str]:
+    """Say why this session would have refused a task that the judge of another, with the same key, may have passed.
+
+    The second text says instead why it cannot tell for now. It tries once, since the session waits for the answer.
+    """
+    if caller.has_consented(retries):
+        return "", ""
+    if (found := _finding(task, caller, 1)).is_unread:
+        return "", found.unmade
+    if not (refusal := _refusal(found)):
+        caller.consent(retries)
+    return refusal, ""
 
 
 def has_no_record(error: Error) -> bool:
@@ -110,7 +119,13 @@ def has_no_record(error: Error) -> bool:
     return str(error).startswith("no output of task ")
 
 
-def _find(task: int, caller: checking.Caller) -> checking.Verdict:
+def _files_of(task: int) -> object:
+    """Return what stands for the content of the files of a task or a retry itself, whatever became of its jobs."""
+    manifest = json.loads(run("show", "--json", "--limit=1", str(task)))["spec"]["bundle"]["manifest"]
+    return manifest.get("note") or manifest["members"][0]["hash"]
+
+
+def _find(task: int, caller: checking.Caller, tries: int) -> checking.Verdict:
     evidence, by_files = Evidence(), defaultdict[str, Evidence](Evidence)
     shapes = dict[str, dict[frozenset[skims.Shape], str]]()
     with tempfile.TemporaryDirectory() as folder:
@@ -130,16 +145,18 @@ def _find(task: int, caller: checking.Caller) -> checking.Verdict:
                 evidence.add(own)
                 by_files[job["sent"]].add(own)
                 shapes.setdefault(sample, {}).setdefault(frozenset(own.shapes), f"{task}.{job['job']}")
-    if wrong := checking.lacking(evidence, caller.unseen(evidence.lacks), caller.variables):
+    makers = {job["sent"]: job["made_by"] for job in manifest["jobs"]}
+    resent = {sent for sent, maker in makers.items() if maker != task and _files_of(maker) != _files_of(task)}
+    lacked = [path for sent, some in by_files.items() for path in caller.unseen(some.lacks, sent in resent)]
+    if wrong := checking.lacking(evidence, lacked, caller.variables):
         return checking.Verdict(wrong)
     for wrong in filter(None, (schemas.difference(caller.writes, some) for some in shapes.values())):
         return checking.Verdict(wrong)
     jobs, doubts = {job["job"]: job for job in manifest["jobs"]}, set(evidence.gaps)
-    first = {code["sent"] for code in manifest["code"] if code["task"] == task}
     for sent, some in by_files.items():
-        for turn in range(_TRIES):
+        for turn in range(tries):
             time.sleep(turn * _LONGEST_PAUSE)
-            if not (found := caller.compare(task, jobs, some, sent not in first)).is_unread:
+            if not (found := caller.compare(task, jobs, some, sent in resent)).is_unread:
                 break
         if _refusal(found):
             return found

@@ -40,7 +40,7 @@ MOST_COLUMN_BYTES = 64 << 10
 _classes: dict[int, dict[str, type]] = {}
 _callers: dict[int, checking.Caller] = {}
 _gleanings: dict[int, Gleanings] = {}
-_objectors: dict[int, Connection] = {}  # a fork for each map with a key, until it has had no objection
+_objectors: dict[int, Connection] = {}  # a fork for each map with a key, until it has passed all that the map can make
 _submitted: dict[int, int] = {}  # tells the task of those from one of the same number on a new grid
 _hearing = threading.Lock()
 
@@ -244,14 +244,21 @@ class MapTask(Task, Generic[T]):
 
 def _hear_objector(task: int) -> None:
     """A key may have named a task that another session has passed, which had other files and settings than this one."""
-    if (objector := _objectors.get(task)) and Task(task).status().get("verdict", {}).get("state") == "passed":
-        try:
-            with _hearing:
-                wrong = forks.ask(objector, (task,))
-        except forks.Failed as error:
-            wrong = f"it could not be checked: the copy of this session {error}"
-        if wrong:
-            raise TaskFailed(f"the result of task {task} may be wrong, since {wrong}")
+    if not (objector := _objectors.get(task)):
+        return
+    if (verdict := (status := Task(task).status()).get("verdict", {})).get("state") != "passed":
+        return
+    try:
+        with _hearing:
+            wrong, unread = forks.ask(objector, (task, verdict["retries"]))
+    except forks.Failed as error:
+        wrong, unread = f"it could not be checked: the copy of this session {error}", ""
+    if wrong:
+        raise TaskFailed(f"the result of task {task} may be wrong, since {wrong}")
+    if unread:
+        text = f"task {task} has passed for an earlier call with its key, and is unchecked for this one: {unread}"
+        warnings.warn(text, Unchecked, stacklevel=3)
+    elif status["state"] == "done" and not status["failed"]:  # so no retry can add to it
         _objectors.pop(task, None)
 
 
