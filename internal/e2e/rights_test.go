@@ -21,7 +21,7 @@ import (
 func callsByRole() map[api.Role]string {
 	return map[api.Role]string{
 		api.Role_ROLE_USER: `Tasks/Reserve Tasks/Unreserve Tasks/Submit Tasks/Recall Tasks/Plan Tasks/Merge Tasks/Status Tasks/ListTasks Tasks/Jobs Tasks/Rehearse
-			Tasks/Show Tasks/Why Tasks/Control Accounts/Usage Accounts/Report Accounts/Visits Overview/Grid Live/Peek Outputs/Export Outputs/Keep Outputs/Quota Outputs/ListDestinations
+			Tasks/Show Tasks/Why Tasks/Control Tasks/Judge Accounts/Usage Accounts/Report Accounts/Visits Overview/Grid Live/Peek Outputs/Export Outputs/Keep Outputs/Quota Outputs/ListDestinations
 			Software/FindPacks Software/AddPack Software/AddSoftware Software/ListSoftware Software/RemoveSoftware
 			Datasets/AddDataset Datasets/RemoveDataset Datasets/ShareDataset Datasets/ListArchive Datasets/FindAliases Datasets/ForgetFiles
 			Datasets/ListDatasets Datasets/ShowDataset Datasets/WarmDataset Datasets/Open Secrets/GetPathKey`,

@@ -6,11 +6,10 @@
 
 **Cause.** The tracer walks names in its own tree of mounts, which is not the program's once that has mounted something.
 
-**Fix.** A mount that succeeds makes the program's names unknown, so it is neither reused nor saved from then on. The mounts of tess's own Apptainer are excepted, since they keep the site's names.
-Instead, a job is not reused if it opens a site's file at which no walk has ended. A first version lacked the test that the file exists outside the container, and stopped all reuse of images where Apptainer lies in a `--mount`.
+**Fix of 8438.** A job with an image is not reused if it opens a site's file at which no walk has ended. A first version lacked the test that the file exists outside the container, and stopped all reuse of images where Apptainer lies in a `--mount`.
 
-**Tests.** `job.TestWhatWasReadThroughAProgramsOwnMountIsNeitherResumedNorReused` and `TestImagesWithRealApptainer`.
+**8430 is open, after a fix that was undone.** That fix made a program's names unknown after any mount that succeeded. Every job of the Python package makes mounts as it starts, so no map was reused any more (8570), as the next tester and two of the project's tests showed. A fix must tell mounts that lead to a site's files from others, or walk each name in the program's own tree.
 
-**Cost.** A script that starts containers itself runs unsaved after its first, and is not reused.
+**Tests.** `TestImagesWithRealApptainer`, and for 8430 `job.TestWhatWasReadThroughAProgramsOwnMount`, which is expected to fail.
 
 **What it misses.** A job with `--image` that only tests or misses a name behind such a link, or that makes further mounts inside its image.

@@ -11,3 +11,5 @@
 **Test.** `test_a_call_may_be_submitted_while_the_first_command_loads_sysconfig`.
 
 **What it misses.** Only the user's function has a time limit in that fork. Any other lock that tess's own code there finds held would hang it in the same way.
+
+The next tester found the same with `tempfile`'s lock (8574), which is now taken before the fork too. The kind stays open, since the wait for the fork has no limit.

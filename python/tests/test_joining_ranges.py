@@ -111,6 +111,14 @@ def test_a_tables_rows_keep_their_labels(make, seed):
     assert in_ranges(lambda some: Concat(make(some)), x, seed).equals(make(x))
 
 
+def test_labels_that_were_numbered_anew_meet_no_others():
+    with pytest.raises(Refusal, match="reset_index"):  # bug 8573
+        labels = [(np.array([0, 5]), 10), (np.array([0, 5]), 10), (np.array([100, 105]), 100)]
+        tables = [(Concat(pd.DataFrame({"x": x}, index=x)), rows) for x, rows in labels]
+        joins.reduced([joins.split(table, (), rows=lambda rows=rows: rows) for table, rows in tables], None)
+
+
+@pytest.mark.xfail(strict=True, raises=Refusal, reason="8435: the first range's labels look like row numbers")
 def test_labels_that_are_a_range_of_entries_are_kept():
     def make(x):  # the first range's index is like a new table's
         return pd.DataFrame({"met": x / 10}, index=range(x[0], x[-1] + 1) if len(x) else None)

@@ -83,7 +83,7 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 			return nil, nil, err
 		}
 		site = os.NewFile(uintptr(fd), "lookups")
-		opts.Passed, opts.Contained = siteLedger{d.Run.Site, site, map[string]bool{}}.passed, d.Run.Contained
+		opts.Passed = siteLedger{d.Run.Site, site, map[string]bool{}}.passed
 	}
 	if len(d.Run.Software) > 0 {
 		fd, err := unix.FcntlInt(uintptr(d.fds[len(d.fds)-1]), unix.F_DUPFD_CLOEXEC, 0)

@@ -46,7 +46,6 @@ type launch struct {
 	Threads   int
 	Disk      int64
 	KillTicks int
-	Contained bool              // as in Command
 	Barred    fence.Barred      // the same for every run
 	Confined  fence.Confinement // likewise
 	Cores     []int             // the processors to hold it to, if any

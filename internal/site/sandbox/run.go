@@ -122,7 +122,6 @@ func (c supervised) Run(ctx context.Context, cmd Command) (Result, error) {
 		run := &launch{
 			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
 			Barred: c.owner.guards.barred, Confined: c.owner.guards.confined, Cores: cores, Traced: traced, NoLoans: cmd.NoLoans, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
-			Contained: cmd.Contained,
 		}
 		uses, list := c.startUses(run, cmd.Contained)
 		defer func() { uses.end(err == nil && result.StartError == "") }()

@@ -45,8 +45,6 @@ type Options struct {
 	Ledger io.Writer
 	// Passed, if set, hears of the way of each lookup, and then of what was opened or listed, before the thread goes on.
 	Passed func(Way)
-	// Contained says that the program starts by making mounts which keep the names that Passed is after.
-	Contained bool
 	// Shared says that the program has no namespaces. Its System V objects are then removed when it has ended.
 	Shared bool
 	// NoLoans keeps a debugger from a process that has crashed, which then stays traced.

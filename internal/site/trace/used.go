@@ -40,16 +40,12 @@ type placeState struct {
 }
 
 func usedCalls() []call {
-	const why = "the program changes its mounts"
 	return []call{{names: strings.Fields("mount pivot_root chroot open_tree open_tree_attr fsopen"), enter: func(t *tracer, _ *thread) bool {
+		const why = "the program changes its mounts"
 		if t.unlisted(why); t.Sums != "" {
 			t.tell(Unchecked, why) // an overlay may give an input another inode
 		}
-		return t.Passed != nil && !t.Contained
-	}, leave: func(t *tracer, _ *thread, result int64) {
-		if result >= 0 {
-			t.pass(Way{Unknown: why})
-		}
+		return false
 	}}}
 }
 

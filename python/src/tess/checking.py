@@ -176,7 +176,9 @@ class Caller:
         try:
             self._files = SentFiles(self._send, self._sources)
             loading.note_functions(self._own)
-            program()  # whose first call takes a lock, which the fork must not find in another thread's hands
+            # The first call of each takes a lock, which the fork must not find in another thread's hands.
+            program()
+            tempfile.gettempdir()
             with sending.lock:
                 return forks.leave(serve)
         except (OSError, forks.Failed) as error:

@@ -45,8 +45,8 @@ def join(a: Any, b: Any, where: str, are_places: bool) -> Any:
     if list(map(set, a.axes[1:])) != list(map(set, b.axes[1:])):  # pandas would fill the gaps with NaN
         refuse(where, "a table whose columns differ between ranges: give each the same, as with reindex(columns=)")
     are_places = are_places or (_is_numbered(a.index) and _is_numbered(b.index))  # whatever rule was stored with them
-    if (repeats := _repeats(a.index, b.index)) and not are_places:
+    is_anew = _is_numbered(a.index) or _is_numbered(b.index) or _repeats(a.index, b.index)
+    if is_anew and not are_places:  # one that is numbered may have had labels which repeated
         labels = ", ".join(map(str, filter(None, a.index.names))) or "labels"
         refuse(where, f"a table with the same {labels} in two ranges: use reset_index()")
-    is_anew = are_places and (repeats or _is_numbered(a.index) or _is_numbered(b.index))
     return sys.modules["pandas"].concat([a, b], ignore_index=is_anew)
