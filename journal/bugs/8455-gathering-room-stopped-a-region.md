@@ -12,3 +12,5 @@
 
 **Cost** The large job may wait for that eighth too. Jobs past the eighth still wait beside idle slots until it starts.
 Two older bugs were found with it, and no fix was tried: one job that overdraws a cache keeps all others out (8453), and waiting jobs' inputs take a whole link on a full grid (8454).
+
+**What the next tester found.** The changes for 8450 and 8455 brought back a route to 7309 on a full grid (8591): the job that is let past takes the only free slot, the gathering lapses, and the same eighth is lent again. Resetting `PinLent` only when another job begins to gather passed the tester's script once, and has not been tried further. They also let wide jobs of high priority wait behind their owner's narrow jobs that are tied to a region (8590). Both are open; the changes stay, since 8450 starved other users.
