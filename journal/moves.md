@@ -32,3 +32,7 @@ It fails for a folder that has only copies, through `--drop-copies` or because j
 
 tess has no record of a task that was removed or expired before `apply`, so it cannot read that folder back. The manual therefore has the operator copy once more after `apply`, when the old storage no longer changes.
 A delivery that was given up has no place in the log. It follows a move that the leader has seen, and otherwise waits for `verify`.
+
+## A test that raced with the move
+
+`TestAMountPointThatOneStoreRemembersHoldsForAll` changed a destination's url, so that the leader would ask the stores anew, and only then planted a store's memory. A move now begins at once, so the leader sometimes asked first. The test plants the memory before the move, and asserts the same.

@@ -57,12 +57,12 @@ func TestAMountPointThatOneStoreRemembersHoldsForAll(t *testing.T) {
 	t.Parallel()
 	g := startDepot(t, 3)
 	g.submit(someFiles, "--wait", "--deliver", "disk:first")
-	g.amend(func(l *api.Layout) { l.Destinations[0].Url, l.Destinations[0].Stores = g.disk+"/", []string{"store-1"} }) // the leader has yet to ask about this url
 	for _, file := range g.memories() {
 		if string(must(os.ReadFile(file))) == g.disk && filepath.Base(filepath.Dir(file)) == "store-0" {
 			must(0, os.WriteFile(file+"-mounts", []byte("group/all"), 0o600))
 		}
 	}
+	g.amend(func(l *api.Layout) { l.Destinations[0].Url, l.Destinations[0].Stores = g.disk+"/", []string{"store-1"} }) // the leader has yet to ask about this url
 	task := g.submit(someFiles, "--deliver", "disk:/group/all/second")
 	g.comesToSay("group/all is not mounted", "why", task)
 	g.submit(someFiles, "--wait", "--deliver", "disk:/group/other/third")
