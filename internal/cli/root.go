@@ -45,7 +45,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	}
 	add(groupWork, newControlCommands()...)
 	add(groupWork, newDatasetCommand(), newSoftwareCommand(), newSubmitCommand(), newMergeCommand(), newStatusCommand(), newJobsCommand(), newWaitCommand(),
-		newGetCommand(), newPartialCommand(), newExportCommand(), newKeepCommand(), newQuotaCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(), newCatCommand(), newWaiveCommand(), newJudgeCommand(), newServeInputsCommand(), newGetWithCommand(), newServeFilesCommand(), newLoginCommand(), newWebCommand())
+		newGetCommand(), newPartialCommand(), newExportCommand(), newKeepCommand(), newQuotaCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(), newCatCommand(), newWaiveCommand(), newJudgeCommand(), newGetWithCommand(), newServeFilesCommand(), newLoginCommand(), newWebCommand())
 	add(groupOperate, newAdminCommand(), newUsageCommand(), newVersionCommand())
 	addLinuxCommands(add)
 	guardFlags(root)
