@@ -3451,6 +3451,7 @@ type ControlRequest struct {
 	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                              // retry: cancelled jobs too
 	Priority      int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                             // priority: the new one
 	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`                                      // rm: even outputs that a dataset is made of
+	States        []string               `protobuf:"bytes,42,rep,name=states,proto3" json:"states,omitempty"`                                     // rm: it is refused unless the task is in one of these, if there are any
 	LaidOver      *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"`           // retry: the object of the bundle that `bundle` was made from, or "". It is refused if that has been replaced.
 	Intent        []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                     // any digest of what its sender asked for, by which Recall finds it
 	DropsRequired bool                   `protobuf:"varint,63,opt,name=drops_required,json=dropsRequired,proto3" json:"drops_required,omitempty"` // retry: the plain tags that were required go, even if `needs` has none to replace them
@@ -3550,6 +3551,13 @@ func (x *ControlRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *ControlRequest) GetStates() []string {
+	if x != nil {
+		return x.States
+	}
+	return nil
 }
 
 func (x *ControlRequest) GetLaidOver() string {
@@ -6168,7 +6176,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04_job\"N\n" +
 	"\vWhyResponse\x12\x14\n" +
 	"\x05lines\x18\x01 \x03(\tR\x05lines\x12)\n" +
-	"\x05hours\x18\xa0\x04 \x03(\v2\x12.tess.v1.TaskHoursR\x05hours\"\x8a\x03\n" +
+	"\x05hours\x18\xa0\x04 \x03(\v2\x12.tess.v1.TaskHoursR\x05hours\"\xa2\x03\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -6178,7 +6186,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12\x1c\n" +
 	"\tcancelled\x18( \x01(\bR\tcancelled\x12\x1a\n" +
 	"\bpriority\x18n \x01(\x11R\bpriority\x12\x14\n" +
-	"\x05force\x18) \x01(\bR\x05force\x12 \n" +
+	"\x05force\x18) \x01(\bR\x05force\x12\x16\n" +
+	"\x06states\x18* \x03(\tR\x06states\x12 \n" +
 	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x16\n" +
 	"\x06intent\x18Z \x01(\fR\x06intent\x12%\n" +
 	"\x0edrops_required\x18? \x01(\bR\rdropsRequired\x12\x18\n" +

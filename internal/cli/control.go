@@ -81,6 +81,9 @@ func newControlCommand(action, done, short string, amend amendment) *cobra.Comma
 			return nil
 		}
 		var amended api.ControlRequest
+		if action == "rm" { // the question may wait for hours
+			amended.States, _ = cmd.Flags().GetStringSlice("state")
+		}
 		var send []client.File
 		var err error
 		if amend != nil {

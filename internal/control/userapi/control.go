@@ -59,6 +59,14 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 		}
 		defer unlock()
 	}
+	if action == queue.Control_ACTION_REMOVE && len(req.GetStates()) > 0 { // only a retry changes the state of a task that has ended
+		pinned, _, unlock, err := svc.lockRetries(ctx, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+		ctx = pinned
+	}
 	var warnings []string
 	var recalls []*queue.Recall
 	earlier, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.ControlResponse, error) {

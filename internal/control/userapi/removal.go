@@ -17,6 +17,13 @@ import (
 // checkRemoval refuses to remove outputs that a dataset is made of, unless the request is forced.
 // It then says which datasets that spoils.
 func (svc *Service) checkRemoval(r pebble.Reader, task *queue.View, req *api.ControlRequest) (warnings []string, err error) {
+	if states := req.GetStates(); len(states) > 0 {
+		if s, err := queue.Status(r, task.ID, task.Progress); err != nil {
+			return nil, err
+		} else if !slices.Contains(states, s.GetState()) {
+			return nil, record.Refuse(record.ErrTooEarly, "task %d is %s by now, so it has not been removed", task.ID, s.GetState())
+		}
+	}
 	if err := svc.delivery.CheckRemoval(r, task); err != nil && !req.GetForce() {
 		return nil, err
 	}
