@@ -1548,10 +1548,11 @@ func (x *Consigned) GetCut() []string {
 type Hitch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"`   // it will not pass until the owner acts, as when another file has the name
-	Unmarked      bool                   `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"` // the destination's top has no mark
-	Empty         bool                   `protobuf:"varint,5,opt,name=empty,proto3" json:"empty,omitempty"`       // the top of a server's destination has nothing in it
-	Spread        bool                   `protobuf:"varint,6,opt,name=spread,proto3" json:"spread,omitempty"`     // it is a cluster, which gives the files of a data server that is down as missing
+	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"`     // it will not pass until the owner acts, as when another file has the name
+	Unmarked      bool                   `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"`   // the destination's top has no mark
+	Empty         bool                   `protobuf:"varint,5,opt,name=empty,proto3" json:"empty,omitempty"`         // the top of a server's destination has nothing in it
+	Spread        bool                   `protobuf:"varint,6,opt,name=spread,proto3" json:"spread,omitempty"`       // it is a cluster, which gives the files of a data server that is down as missing
+	Unclaimed     bool                   `protobuf:"varint,7,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"` // the folder shows no task's mark, and the order was no claim
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1617,6 +1618,13 @@ func (x *Hitch) GetEmpty() bool {
 func (x *Hitch) GetSpread() bool {
 	if x != nil {
 		return x.Spread
+	}
+	return false
+}
+
+func (x *Hitch) GetUnclaimed() bool {
+	if x != nil {
+		return x.Unclaimed
 	}
 	return false
 }
@@ -1750,13 +1758,14 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\tConsigned\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x12%\n" +
 	"\x05files\x18\x02 \x03(\v2\x0f.tess.v1.MemberR\x05files\x12\x10\n" +
-	"\x03cut\x18\x03 \x03(\tR\x03cut\"\x89\x01\n" +
+	"\x03cut\x18\x03 \x03(\tR\x03cut\"\xa7\x01\n" +
 	"\x05Hitch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\alasting\x18\x02 \x01(\bR\alasting\x12\x1a\n" +
 	"\bunmarked\x18\x03 \x01(\bR\bunmarked\x12\x14\n" +
 	"\x05empty\x18\x05 \x01(\bR\x05empty\x12\x16\n" +
-	"\x06spread\x18\x06 \x01(\bR\x06spreadJ\x04\b\x04\x10\x052\x89\x03\n" +
+	"\x06spread\x18\x06 \x01(\bR\x06spread\x12\x1c\n" +
+	"\tunclaimed\x18\a \x01(\bR\tunclaimedJ\x04\b\x04\x10\x052\x89\x03\n" +
 	"\aOutputs\x129\n" +
 	"\x06Export\x12\x16.tess.v1.ExportRequest\x1a\x17.tess.v1.DeliveryStatus\x129\n" +
 	"\x06Verify\x12\x16.tess.v1.VerifyRequest\x1a\x17.tess.v1.VerifyResponse\x12-\n" +

@@ -41,8 +41,13 @@ func (d *Directory) Destination(name string) *Destination {
 
 // Addresses lists where a store looks for the only copies at a destination: at its present url, and then at its former ones.
 func (d *Directory) Addresses(destination, store string) []*Destination {
+	seen := map[string]bool{}
 	return slices.DeleteFunc(slices.Concat(d.GetLayout().GetDestinations(), d.GetFormerDestinations()), func(to *Destination) bool {
-		return to.GetName() != destination || !to.ReachedBy(store)
+		if to.GetName() != destination || !to.ReachedBy(store) || seen[to.GetUrl()] {
+			return true
+		}
+		seen[to.GetUrl()] = true
+		return false
 	})
 }
 

@@ -254,3 +254,39 @@ func TestOutputsThatWereDroppedSinceABackupAreFoundAtTheirDestination(t *testing
 	g.Run("cancel", task)
 	must(os.Stat(g.fetch(task, "--partial") + "/0/run"))
 }
+
+// Bug 8470.
+func TestADeliveryFollowsANewNameAndCountsNowhereWithoutOne(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	task := g.submit("echo >o", "--wait", "--deliver", "disk:skim")
+	must(0, os.Remove(g.disk+"/skim/0/o"))
+	g.amend(func(l *api.Layout) { l.Destinations[0].Name = "results" })
+	g.says(0, "1 task are whole", "admin", "verify", "results")
+	g.says(0, "1 job delivered to results:/skim", "wait", task)
+	must(os.Stat(g.disk + "/skim/0/o"))
+
+	g.amend(func(l *api.Layout) { l.Destinations[0].Name, l.Destinations[0].Url = "other", t.TempDir() })
+	g.says(1, "no longer has the destination results", "wait", task)
+	g.says(1, "has not all been delivered", "rm", task)
+	g.Run("export", "--cancel", task, "results:/skim")
+	g.Run("rm", task)
+}
+
+// Bug 8474. Stores that remember nothing stand for those that are down.
+func TestTheLogRemembersThatAServersTopWasNotEmpty(t *testing.T) {
+	t.Parallel()
+	g, top := startDepot(t, 0), t.TempDir()+"/top"
+	url, shut := shutDav(t, top)
+	shut.Store("")
+	must(0, errors.Join(os.Mkdir(top, 0o777), g.moveTo(t.Context(), url)))
+	g.Run("rm", g.submit("echo >o", "--wait", "--deliver", "disk:first"))
+	for _, file := range g.memories() {
+		must(0, os.Remove(file))
+	}
+	must(0, errors.Join(os.Rename(top, top+".disk"), os.Mkdir(top, 0o777)))
+	second := g.submit("echo >o", "--deliver", "disk:second")
+	g.comesToSay("as if its disk were not mounted", "why", second)
+	must(0, errors.Join(os.Remove(top), os.Rename(top+".disk", top))) // it must still be empty
+	g.Run("wait", second)
+}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -33,6 +34,13 @@ func (f *flow) claim() error {
 	if err != nil {
 		return err
 	}
+	if err := f.checkOwner(order); err != nil {
+		return err
+	}
+	if _, busy := f.p.claiming.LoadOrStore(f.To(), true); busy { // not every destination can refuse the second of two marks
+		return errors.New("another task is asking for the folder")
+	}
+	defer f.p.claiming.Delete(f.To())
 	to := order.GetDestination()
 	if path.IsAbs(to.GetUrl()) {
 		order.Mounts = f.p.mountsOf(to, nil)
@@ -72,15 +80,24 @@ func (f *flow) settleDoubts(to *api.Destination, doubts *api.Hitch) (refusal err
 		result, _ := f.p.ask(f.ctx, store.GetName(), &api.DeliveryOrder{Destination: to, Survey: &api.Survey{Step: api.Survey_STEP_LOOK}}, nil)
 		return result.GetTop().GetWasMarked()
 	}
-	if doubts.GetEmpty() && slices.ContainsFunc(f.p.liveStores(), remembers) { // the log forgets a folder whose task is removed or read back
-		return api.Unmounted(to)
+	if doubts.GetEmpty() {
+		var used bool
+		if err := f.p.Front.Log.View(func(r pebble.Reader) (err error) {
+			used, err = queue.WasUsed(r, to.GetUrl())
+			return err
+		}); err != nil {
+			return err
+		} else if used || slices.ContainsFunc(f.p.liveStores(), remembers) { // a log that has been restored may know less than the stores
+			return api.Unmounted(to)
+		}
 	}
 	err := f.p.eachClaimed(func(d *queue.Delivery) bool {
 		switch {
-		case d.GetDestination() != to.GetName() || f.p.leftBehind(d):
+		case cmp.Or(d.GetUrl(), to.GetUrl()) != to.GetUrl():
+		case d.GetUrl() == "" && (d.GetDestination() != to.GetName() || f.p.leftBehind(d)): // release 0.7 did not note it
 		case doubts.GetEmpty():
 			refusal = api.Unmounted(to)
-		case d.GetTask() != f.GetTask() && (within(d.GetFolder(), f.GetFolder()) || within(f.GetFolder(), d.GetFolder())):
+		case d.GetDestination() == to.GetName() && d.GetTask() != f.GetTask() && (within(d.GetFolder(), f.GetFolder()) || within(f.GetFolder(), d.GetFolder())):
 			refusal = lasting(fmt.Sprintf("task %d has been delivered to %s, and a cluster cannot show that its files are gone: "+
 				"choose another folder, or if you have deleted them, give that delivery up with `tess export --cancel`", d.GetTask(), d.To()))
 		}

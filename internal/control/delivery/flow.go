@@ -298,7 +298,7 @@ func (f *flow) takeAdvance() *queue.Advance {
 	a := f.advance
 	a.Task, a.Number, f.advance = f.GetTask(), f.GetNumber(), &queue.Advance{Retries: a.GetRetries()}
 	if a.Url = f.url; a.GetClaimed() && f.p.Known(queue.Mended) {
-		a.Stores = f.claimedOn
+		a.Stores, a.MarkedMs = f.claimedOn, f.p.Front.Log.Now().UnixMilli()
 	}
 	if to := f.destination(); f.GetDropCopies() && to.GetDurable() {
 		a.Region = to.GetRegion()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -30,10 +31,15 @@ import (
 // moves is what a leader knows of the destinations that have moved.
 type moves struct {
 	followed atomic.Pointer[api.Directory] // with which every delivery has been compared
+	mended   atomic.Bool                   // whether the log could then take all of a delivery's place
 	unread   sync.Map                      // by target: the deliveries of only copies that have begun again
 }
 
-func (m *moves) hasFollowed(d *api.Directory) bool { return places(m.followed.Load()) == places(d) }
+func (svc *Service) hasFollowed(d *api.Directory) bool {
+	now := places(d)
+	justMended := now != "" && !svc.moves.mended.Load() && svc.Known(queue.Mended)
+	return places(svc.moves.followed.Load()) == now && !justMended
+}
 
 // hosts names the stores on whose machines a destination is a folder.
 func hosts(d *api.Directory, to *api.Destination) (names []string) {
@@ -48,7 +54,7 @@ func hosts(d *api.Directory, to *api.Destination) (names []string) {
 // places changes whenever leftBehind may come to say otherwise of a delivery.
 func places(d *api.Directory) (all string) {
 	for _, to := range d.GetLayout().GetDestinations() {
-		all += fmt.Sprintf("%q %q %q\n", to.GetName(), to.GetUrl(), hosts(d, to))
+		all += fmt.Sprintf("%q %q %q %q\n", to.GetName(), to.GetUrl(), to.GetStores(), hosts(d, to))
 	}
 	return all
 }
@@ -64,15 +70,42 @@ func (svc *Service) leftBehind(d *queue.Delivery) bool { return leftBehind(svc.F
 func leftBehind(directory *api.Directory, d *queue.Delivery) bool {
 	to := directory.Destination(d.GetDestination())
 	switch {
-	case to == nil || hadNothing(d):
+	case hadNothing(d) || d.GetUrl() == "" && !d.GetClaimed():
 		return false
-	case d.GetUrl() == "": // release 0.7 did not note it, so any move may have come since
-		return d.GetClaimed() && slices.ContainsFunc(directory.GetFormerDestinations(), func(was *api.Destination) bool { return was.GetName() == to.GetName() })
-	case d.GetUrl() != to.GetUrl():
+	case to == nil:
 		return true
+	case d.GetUrl() != "" && !isAt(directory, to, d.GetUrl(), d.GetStores()):
+		return true
+	case d.GetUrl() != "" && len(d.GetStores()) > 0:
+		return false
 	}
-	now := hosts(directory, to) // the same path may be another disk on other machines
-	return len(d.GetStores()) > 0 && !slices.ContainsFunc(d.GetStores(), func(name string) bool { return slices.Contains(now, name) })
+	// Release 0.9 did not note the stores, nor 0.7 the url, so it may have been done at any place that the destination has had.
+	return slices.ContainsFunc(directory.GetFormerDestinations(), func(was *api.Destination) bool {
+		couldBe := was.GetName() == to.GetName() && was.GetUrl() == cmp.Or(d.GetUrl(), was.GetUrl())
+		narrowed := path.IsAbs(to.GetUrl()) && len(was.GetStores()) == 0 && len(to.GetStores()) > 0 // from all the stores that there were then
+		return couldBe && (narrowed || !isAt(directory, to, was.GetUrl(), was.GetStores()))
+	})
+}
+
+// isAt reports whether a destination is at a url. For a folder, one of some stores must still use it, since on other machines that path may be another disk.
+func isAt(directory *api.Directory, to *api.Destination, url string, stores []string) bool {
+	now := hosts(directory, to)
+	sharesHost := len(stores) == 0 || slices.ContainsFunc(stores, func(name string) bool { return slices.Contains(now, name) })
+	return to.GetUrl() == url && (sharesHost || !path.IsAbs(url))
+}
+
+// heirOf returns a delivery's destination or, if the layout no longer has that name, one that is at the same place, or nil.
+func (svc *Service) heirOf(d *queue.Delivery) *api.Destination {
+	directory := svc.Front.Directory()
+	if to := directory.Destination(d.GetDestination()); to != nil {
+		return to
+	}
+	for _, to := range directory.GetLayout().GetDestinations() {
+		if isAt(directory, to, d.GetUrl(), d.GetStores()) {
+			return to
+		}
+	}
+	return nil
 }
 
 // doubtMoved corrects a status for the deliveries that are about to be opened again, or have been since it was read.
@@ -82,6 +115,9 @@ func (svc *Service) doubtMoved(r pebble.Reader, s *api.TaskStatus) error {
 		status := s.Delivery(d.To())
 		if reopened := status.GetState() == api.DeliveryDone && !d.GetClosed(); status != nil && (reopened || svc.leftBehind(d)) {
 			status.State, status.Delivered, status.Bytes, status.Removed, status.Reason = api.DeliveryCopying, 0, 0, 0, ""
+			if d.GetClosed() && svc.heirOf(d) == nil {
+				status.State, status.Reason = api.DeliveryStopped, fmt.Sprintf("grid.yaml no longer has the destination %s, so deliver the task elsewhere if you need to", d.GetDestination())
+			}
 		}
 	}
 	return err
@@ -92,7 +128,8 @@ func (svc *Service) followMoves(ctx context.Context) {
 	defer svc.moves.followed.Store(nil)
 	for failures := 0; ctx.Err() == nil; {
 		changed := svc.Front.Node.Changed()
-		if now := svc.Front.Directory(); !svc.moves.hasFollowed(now) {
+		if now := svc.Front.Directory(); !svc.hasFollowed(now) {
+			mended := svc.Known(queue.Mended)
 			err := svc.reopenLeftBehind(ctx)
 			if svc.Front.Note(ctx, "open the deliveries whose destinations have moved", err); err != nil {
 				failures++
@@ -100,6 +137,7 @@ func (svc *Service) followMoves(ctx context.Context) {
 			} else {
 				failures = 0
 				svc.moves.followed.Store(now)
+				svc.moves.mended.Store(mended)
 			}
 			continue
 		}
@@ -132,15 +170,32 @@ func (svc *Service) reopenLeftBehind(ctx context.Context) error {
 }
 
 // reopen begins a delivery again, as part of a reading. It goes on dropping copies only if it has not been given up.
+// That to a destination which has been renamed goes on under the new name.
 func (svc *Service) reopen(ctx context.Context, f folder, reading time.Time, replaces uint32) error {
-	export := &queue.Export{Delivery: &queue.Delivery{Task: f.GetTask(), Destination: f.GetDestination(), Folder: f.GetFolder(), AllowEqualInputs: f.GetAllowEqualInputs()}}
-	if svc.Known(queue.Mended) {
-		export.Replaces, export.Delivery.Unread, export.Delivery.ReadingMs = replaces, f.committed > 0, reading.UnixMilli()
-	}
-	_, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Export{Export: export}})
-	if svc.watch(f); errors.Is(err, record.ErrNotFound) { // its task has been removed
+	to := svc.heirOf(f.Delivery)
+	if to == nil {
 		return nil
 	}
+	d := &queue.Delivery{Task: f.GetTask(), Destination: to.GetName(), Folder: f.GetFolder(), AllowEqualInputs: f.GetAllowEqualInputs()}
+	export, renamed := &queue.Export{Delivery: d}, to.GetName() != f.GetDestination()
+	if svc.Known(queue.Mended) {
+		d.Unread, d.ReadingMs, d.Yields = f.committed > 0, reading.UnixMilli(), f.yields
+		if since := standing(f.Delivery); since != math.MaxInt64 {
+			d.MarkedMs = since
+		}
+		if export.Replaces = replaces; renamed {
+			export.RenamedFrom = f.GetDestination()
+		} else {
+			d.FormerUrl = formerURL(svc.Front.Directory(), f.Delivery)
+		}
+	} else if renamed { // it follows once the upgrade has ended
+		return nil
+	}
+	_, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_Export{Export: export}})
+	if f.Delivery = d; errors.Is(err, record.ErrNotFound) { // its task has been removed
+		return nil
+	}
+	svc.watch(f)
 	return err
 }
 
@@ -153,7 +208,7 @@ func (svc *Service) watch(f folder) {
 // UnreadMoves says, for the grid's check, which destinations have only copies that have yet to be read back.
 func (svc *Service) UnreadMoves(ctx context.Context) (problems []string) {
 	const mostTries = 8
-	for try := 1; !svc.moves.hasFollowed(svc.Front.Directory()); try++ {
+	for try := 1; !svc.hasFollowed(svc.Front.Directory()); try++ {
 		if try > mostTries || dial.Pause(ctx, try, time.Second/2) != nil {
 			return []string{"the leader is still looking for deliveries whose destinations have moved"}
 		}

@@ -46,6 +46,7 @@ type planner struct {
 	described atomic.Int64 // bytes, in all flows
 	manifests *semaphore.Weighted
 	mounts    sync.Map // by a destination's path
+	claiming  sync.Map // by NAME:/PATH
 }
 
 // Lead delivers, and expires, until ctx, that of one leadership, ends.

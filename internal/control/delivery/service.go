@@ -260,7 +260,7 @@ func (svc *Service) DescribeJob(r pebble.Reader, chain queue.Chain, job *queue.J
 	all, err := queue.Deliveries(r, task)
 	for i := 0; i < len(all) && err == nil && job.Output() != nil && !job.Plan.GetIntermediate(); i++ {
 		var done bool
-		if done, err = all[i].Has(r, job.Number); done {
+		if done, err = all[i].Has(r, job.Number); done && !svc.leftBehind(all[i]) {
 			lines = append(lines, fmt.Sprintf("its outputs are at %s/%s", all[i].To(), results.JobFolder(job.Number)))
 			if all[i].GetDropCopies() && !job.History.GetDropped() {
 				lines = append(lines, "the stores have kept their copies, since that destination was no longer durable: export the task there again to drop them")

@@ -25,7 +25,7 @@ func (svc *Service) Verify(ctx context.Context, req *api.VerifyRequest) (*api.Ve
 		return nil, record.Refuse(record.ErrNotFound, "there is no destination %q: see `tess quota`", req.GetDestination())
 	}
 	found, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) ([]folder, error) {
-		return findFolders(r, func(d *queue.Delivery) bool { return d.GetDestination() == to.GetName() })
+		return findFolders(r, func(d *queue.Delivery) bool { return svc.heirOf(d).GetName() == to.GetName() })
 	})
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func (svc *Service) Verify(ctx context.Context, req *api.VerifyRequest) (*api.Ve
 				return nil, err
 			}
 		}
-		if export := (&api.ExportRequest{Task: f.GetTask(), To: f.To()}); f.sole {
+		if export := (&api.ExportRequest{Task: f.GetTask(), To: to.GetName() + ":/" + f.GetFolder()}); f.sole {
 			resp.Exports = append(resp.Exports, export)
 		} else {
 			resp.Spare = append(resp.Spare, export)
@@ -70,38 +70,39 @@ type folder struct {
 	*queue.Delivery
 	committed uint32 // jobs of the task
 	sole      bool   // the stores no longer have the outputs of some
+	yields    bool   // as in owners.go
 }
 
-// findFolders returns the wanted deliveries of tasks that have outputs. Where two tasks have had one folder, the first to be opened
-// again gets it, so those with only copies come first, then those that have marked it, and then the newest.
-func findFolders(r pebble.Reader, wanted func(*queue.Delivery) bool) ([]folder, error) {
-	var sole, claimed, rest []folder
+// findFolders returns the wanted deliveries of tasks that have outputs, newest first, but with those that yield after the others.
+func findFolders(r pebble.Reader, wanted func(*queue.Delivery) bool) (found []folder, _ error) {
+	rivals := newRivals()
 	err := queue.List(r, "", 0, func(task uint64, p *queue.Progress) (bool, error) {
 		if p.GetDeliveries() == 0 || p.GetRetryOf() != 0 {
 			return true, nil
 		}
-		found, err := foldersOf(r, task, wanted)
-		for _, f := range found {
-			switch {
-			case f.sole:
-				sole = append(sole, f)
-			case f.GetClaimed():
-				claimed = append(claimed, f)
-			default:
-				rest = append(rest, f)
+		all, err := queue.Deliveries(r, task)
+		if err != nil {
+			return false, err
+		}
+		for _, d := range all {
+			rivals.add(d)
+		}
+		folders, err := foldersOf(r, task, all, wanted)
+		for _, f := range folders {
+			if found = append(found, f); f.GetNumber() == 0 {
+				rivals.add(f.Delivery)
 			}
 		}
 		return true, err
 	})
-	return slices.Concat(sole, claimed, rest), err
+	for i, f := range found {
+		found[i].yields = rivals.yields(f.Delivery)
+	}
+	return slices.Concat(only(found, func(f folder) bool { return !f.yields }), only(found, func(f folder) bool { return f.yields })), err
 }
 
 // foldersOf includes a delivery that has been given up, if it had dropped copies by then.
-func foldersOf(r pebble.Reader, task uint64, wanted func(*queue.Delivery) bool) (found []folder, _ error) {
-	all, err := queue.Deliveries(r, task)
-	if err != nil {
-		return nil, err
-	}
+func foldersOf(r pebble.Reader, task uint64, all []*queue.Delivery, wanted func(*queue.Delivery) bool) (found []folder, _ error) {
 	chain, err := queue.ReadChain(r, task)
 	if err != nil {
 		return nil, err
@@ -122,7 +123,8 @@ func foldersOf(r pebble.Reader, task uint64, wanted func(*queue.Delivery) bool) 
 		for _, v := range chain {
 			f.committed += v.Progress.GetCommitted()
 		}
-		if f.sole = dropped || chain[0].Progress.GetRemovals() > 0; dropped || d.GetNumber() != 0 {
+		hasHadIt := d.GetClaimed() || d.GetMarkedMs() != 0
+		if f.sole = dropped || hasHadIt && chain[0].Progress.GetRemovals() > 0; dropped || d.GetNumber() != 0 {
 			found = append(found, f)
 		}
 	}

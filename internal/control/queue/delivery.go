@@ -35,6 +35,17 @@ func (d *Delivery) openKey() record.Key {
 	return append(folderKey(d.GetDestination(), d.GetFolder()), 0).U64(d.GetTask())
 }
 
+// yielding is the value under the open key of a delivery that yields. It keeps nobody out of its folder.
+const yielding = "y"
+
+// usedKey is there if the log has forgotten a delivery that had marked its folder at a url.
+func usedKey(url string) record.Key { return record.Key("qwu").Text(url) }
+
+// WasUsed reports whether a delivery that the log no longer has, or that has begun again, had marked a folder at a url.
+func WasUsed(r pebble.Reader, url string) (bool, error) {
+	return record.Get(r, usedKey(url), &Delivery{})
+}
+
 func (d *Delivery) key() record.Key { return deliveryKeys(d.GetTask()).U32(d.GetNumber()) }
 
 // To names the delivery's folder as users do.
@@ -48,7 +59,7 @@ const (
 // rereads reports whether c uses what lets a destination be read back after a move.
 func (c *Command) rereads() bool {
 	return c.GetExport().GetDelivery().GetReadingMs() != 0 ||
-		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return len(a.GetStores()) > 0 })
+		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return len(a.GetStores()) > 0 || a.GetMarkedMs() != 0 })
 }
 
 // Deliveries lists those of a task that is no retry.
@@ -201,8 +212,9 @@ func (s delivering) checkFree(task uint64, d *Delivery) error {
 	}
 	var other uint64
 	look := func(base record.Key, from, to string) {
-		s.Check(record.Scan(s.Batch, slices.Concat(base, []byte(from)), slices.Concat(base, []byte(to)), func(key record.Key, _ []byte) (bool, error) {
-			if rest, _, _ := strings.Cut(string(key[len(base):]), "\x00"); results.Owns(rest) && (key.LastU64() != task || rest != "") {
+		s.Check(record.Scan(s.Batch, slices.Concat(base, []byte(from)), slices.Concat(base, []byte(to)), func(key record.Key, value []byte) (bool, error) {
+			rest, _, _ := strings.Cut(string(key[len(base):]), "\x00")
+			if isItself := key.LastU64() == task && rest == ""; results.Owns(rest) && !isItself && string(value) != yielding {
 				other = key.LastU64()
 			}
 			return other == 0, nil
@@ -251,7 +263,7 @@ func (s delivering) reopen(original uint64) {
 			d.Stopped = folderTaken
 		} else {
 			d.Closed, d.Stopped, d.DoneBefore = false, "", false
-			s.Set(d.openKey(), nil)
+			s.list(d)
 		}
 		s.put(d)
 	}
@@ -263,10 +275,24 @@ func (s delivering) begin(task uint64, d *Delivery) {
 	for _, id := range append([]uint64{task}, p.GetRetries()...) {
 		s.change(id, func(p *Progress) { p.Deliveries = d.GetNumber() })
 	}
-	if !d.GetClosed() {
-		s.Set(d.openKey(), nil)
-	}
+	s.list(d)
 	s.put(d)
+}
+
+// list files a delivery among the open ones.
+func (s delivering) list(d *Delivery) {
+	var value []byte
+	if d.GetYields() {
+		value = []byte(yielding)
+	}
+	s.Set(d.openKey(), value)
+}
+
+// leave is for a delivery whose place the log is about to forget. What it has left there still shows that the storage is not empty.
+func (s delivering) leave(d *Delivery) {
+	if d.GetClaimed() && d.GetUrl() != "" && s.counters.GetVersion() >= formatPast09 {
+		s.Put(usedKey(d.GetUrl()), &Delivery{Destination: d.GetDestination()})
+	}
 }
 
 func (s delivering) put(d *Delivery) {
@@ -285,9 +311,13 @@ func (s delivering) export(c *Export) error {
 		return notFound(task)
 	}
 	all := s.of(task)
-	i := slices.IndexFunc(all, func(old *Delivery) bool { return old.To() == d.To() })
+	was := &Delivery{Destination: cmp.Or(c.GetRenamedFrom(), d.GetDestination()), Folder: d.GetFolder()}
+	i := slices.IndexFunc(all, func(old *Delivery) bool { return old.To() == was.To() })
 	if c.GetReplaces() != 0 && (i < 0 || all[i].GetNumber() != c.GetReplaces()) {
 		return nil
+	}
+	if c.GetRenamedFrom() != "" && slices.ContainsFunc(all, func(old *Delivery) bool { return old.To() == d.To() }) { // it has the folder under both names
+		return s.export(&Export{Delivery: &Delivery{Task: task, Destination: was.GetDestination(), Folder: was.GetFolder()}, Cancel: true})
 	}
 	if !c.GetCancel() {
 		if i < 0 && len(all) >= maxDeliveries {
@@ -295,14 +325,15 @@ func (s delivering) export(c *Export) error {
 		}
 		if err := s.checkFree(task, d); err != nil && d.GetReadingMs() == 0 {
 			return err
-		} else if err != nil { // a reading must not leave it as done
-			d.Closed, d.Stopped = true, folderTaken
+		} else if err != nil {
+			d.Yields = true
 		}
 	}
 	if i >= 0 {
 		d.Unread = d.GetUnread() || all[i].GetUnread()
-		d.DoneBefore = d.GetReadingMs() != 0 && !d.GetClosed() && !all[i].stopsTime()
+		d.DoneBefore = d.GetReadingMs() != 0 && !all[i].stopsTime()
 		d.DropCopies = all[i].GetDropCopies() // as the task was submitted
+		s.leave(all[i])
 		s.Delete(all[i].key())
 		s.Delete(all[i].openKey())
 		s.DeleteAll(all[i].deliveredKeys())
@@ -325,6 +356,7 @@ func (s delivering) advance(c *Delivered) {
 			continue
 		}
 		if url := a.GetUrl(); url != "" && cmp.Or(d.GetUrl(), url) != url {
+			s.leave(d)
 			s.DeleteAll(d.deliveredKeys())
 			d.Jobs, d.Bytes, d.Removed = 0, 0, 0
 			d.Stores, d.Unread = nil, s.counters.GetVersion() >= formatPast09
@@ -332,7 +364,7 @@ func (s delivering) advance(c *Delivered) {
 		if len(d.GetStores()) == 0 {
 			d.Stores = a.GetStores()
 		}
-		d.Url = cmp.Or(a.GetUrl(), d.GetUrl())
+		d.Url, d.MarkedMs = cmp.Or(a.GetUrl(), d.GetUrl()), cmp.Or(a.GetMarkedMs(), d.GetMarkedMs())
 		s.mark(d, slices.Concat(a.GetJobs(), a.GetReadBack()))
 		chain := append([]uint64{d.GetTask()}, s.progressOf(d.GetTask()).GetRetries()...)
 		if d.GetDropCopies() {
@@ -350,7 +382,7 @@ func (s delivering) advance(c *Delivered) {
 			if d.stopsTime() || !d.GetDoneBefore() {
 				expiring(s).restart(d.GetTask())
 			}
-			d.DoneBefore = false
+			d.DoneBefore, d.Yields = false, false
 		}
 		s.put(d)
 	}
@@ -400,6 +432,7 @@ func (s delivering) dropCopies(task uint64, jobs []uint32, region string) {
 // forget is for a task that is being removed.
 func (s delivering) forget(task uint64) {
 	for _, d := range s.of(task) {
+		s.leave(d)
 		s.Delete(d.openKey())
 		s.tell(task)
 	}

@@ -1108,6 +1108,9 @@ type Delivery struct {
 	Unread           bool                   `protobuf:"varint,15,opt,name=unread,proto3" json:"unread,omitempty"`                           // it has begun again, and has yet to catch up with the jobs that have committed
 	ReadingMs        int64                  `protobuf:"varint,16,opt,name=reading_ms,json=readingMs,proto3" json:"reading_ms,omitempty"`    // if it was opened to read a whole destination back, when that began
 	DoneBefore       bool                   `protobuf:"varint,17,opt,name=done_before,json=doneBefore,proto3" json:"done_before,omitempty"` // it was done when such a reading opened it, and its task's time runs on meanwhile
+	MarkedMs         int64                  `protobuf:"varint,19,opt,name=marked_ms,json=markedMs,proto3" json:"marked_ms,omitempty"`       // when its mark was last made or found in the folder, at any url; 1 if that was not noted
+	Yields           bool                   `protobuf:"varint,20,opt,name=yields,proto3" json:"yields,omitempty"`                           // a reading has opened it, and it goes on only if a mark shows that the folder is its own
+	FormerUrl        string                 `protobuf:"bytes,21,opt,name=former_url,json=formerUrl,proto3" json:"former_url,omitempty"`     // where it was before that reading, if the destination has moved
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1261,12 +1264,34 @@ func (x *Delivery) GetDoneBefore() bool {
 	return false
 }
 
+func (x *Delivery) GetMarkedMs() int64 {
+	if x != nil {
+		return x.MarkedMs
+	}
+	return 0
+}
+
+func (x *Delivery) GetYields() bool {
+	if x != nil {
+		return x.Yields
+	}
+	return false
+}
+
+func (x *Delivery) GetFormerUrl() string {
+	if x != nil {
+		return x.FormerUrl
+	}
+	return ""
+}
+
 // Export opens a delivery, or forgets one.
 type Export struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Delivery      *Delivery              `protobuf:"bytes,1,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	Cancel        bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	Replaces      uint32                 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"` // if set, nothing happens unless the delivery to that folder still has this number
+	Replaces      uint32                 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`                         // if set, nothing happens unless the delivery to that folder still has this number
+	RenamedFrom   string                 `protobuf:"bytes,4,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"` // in a reading: the name under which the task has had that folder, if the destination has another now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1345,13 @@ func (x *Export) GetReplaces() uint32 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *Export) GetRenamedFrom() string {
+	if x != nil {
+		return x.RenamedFrom
+	}
+	return ""
 }
 
 // Delivered is what some deliveries have done since they were last logged.
@@ -1378,11 +1410,12 @@ type Advance struct {
 	Retries       uint32                 `protobuf:"varint,8,opt,name=retries,proto3" json:"retries,omitempty"`
 	Stopped       string                 `protobuf:"bytes,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Region        string                 `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`    // of the destination, and so from now on of what has been read back
-	Removed       uint32                 `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"` // how many of jobs had no outputs left to copy
-	Found         uint32                 `protobuf:"varint,12,opt,name=found,proto3" json:"found,omitempty"`     // how many such jobs, of all so far, the folder has turned out to hold
-	Url           string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`          // the destination's, for all this. What the delivery has done at another no longer counts.
-	Stores        []string               `protobuf:"bytes,14,rep,name=stores,proto3" json:"stores,omitempty"`    // as in Delivery
+	Region        string                 `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`                      // of the destination, and so from now on of what has been read back
+	Removed       uint32                 `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`                   // how many of jobs had no outputs left to copy
+	Found         uint32                 `protobuf:"varint,12,opt,name=found,proto3" json:"found,omitempty"`                       // how many such jobs, of all so far, the folder has turned out to hold
+	Url           string                 `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`                            // the destination's, for all this. What the delivery has done at another no longer counts.
+	Stores        []string               `protobuf:"bytes,14,rep,name=stores,proto3" json:"stores,omitempty"`                      // as in Delivery
+	MarkedMs      int64                  `protobuf:"varint,15,opt,name=marked_ms,json=markedMs,proto3" json:"marked_ms,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1546,13 @@ func (x *Advance) GetStores() []string {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *Advance) GetMarkedMs() int64 {
+	if x != nil {
+		return x.MarkedMs
+	}
+	return 0
 }
 
 // Prolong puts off a task's expiry.
@@ -6223,7 +6263,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"DropCopies\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xd1\x03\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xa5\x04\n" +
 	"\bDelivery\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x1f\n" +
@@ -6245,13 +6285,18 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"reading_ms\x18\x10 \x01(\x03R\treadingMs\x12\x1f\n" +
 	"\vdone_before\x18\x11 \x01(\bR\n" +
-	"doneBefore\"q\n" +
+	"doneBefore\x12\x1b\n" +
+	"\tmarked_ms\x18\x13 \x01(\x03R\bmarkedMs\x12\x16\n" +
+	"\x06yields\x18\x14 \x01(\bR\x06yields\x12\x1d\n" +
+	"\n" +
+	"former_url\x18\x15 \x01(\tR\tformerUrl\"\x94\x01\n" +
 	"\x06Export\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\rR\breplaces\"?\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\x12!\n" +
+	"\frenamed_from\x18\x04 \x01(\tR\vrenamedFrom\"?\n" +
 	"\tDelivered\x122\n" +
-	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xd2\x02\n" +
+	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xef\x02\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -6267,7 +6312,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\aremoved\x18\v \x01(\rR\aremoved\x12\x14\n" +
 	"\x05found\x18\f \x01(\rR\x05found\x12\x10\n" +
 	"\x03url\x18\r \x01(\tR\x03url\x12\x16\n" +
-	"\x06stores\x18\x0e \x03(\tR\x06stores\"6\n" +
+	"\x06stores\x18\x0e \x03(\tR\x06stores\x12\x1b\n" +
+	"\tmarked_ms\x18\x0f \x01(\x03R\bmarkedMs\"6\n" +
 	"\aProlong\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x03R\x06keepMs\"4\n" +

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,13 +11,19 @@ import (
 	"example.org/tess/internal/control/queue"
 )
 
-// formerDestinations returns the addresses that the destinations of a new layout have had. Only copies may still lie at any of them.
+// formerDestinations returns the places that the destinations of a new layout have had: urls and, for a folder, stores. Only copies may still lie at any of them.
 func formerDestinations(before, after *api.Directory) []*api.Destination {
-	seen := map[[2]string]bool{}
+	place := func(to *api.Destination) string {
+		if !path.IsAbs(to.GetUrl()) {
+			return fmt.Sprintf("%q %q", to.GetName(), to.GetUrl())
+		}
+		return fmt.Sprintf("%q %q %q", to.GetName(), to.GetUrl(), slices.Sorted(slices.Values(to.GetStores())))
+	}
+	seen := map[string]bool{}
 	return slices.DeleteFunc(slices.Concat(before.GetLayout().GetDestinations(), before.GetFormerDestinations()), func(was *api.Destination) bool {
-		now, key := after.Destination(was.GetName()), [2]string{was.GetName(), was.GetUrl()}
+		now, key := after.Destination(was.GetName()), place(was)
 		defer func() { seen[key] = true }()
-		return now == nil || now.GetUrl() == was.GetUrl() || seen[key]
+		return now == nil || place(now) == key || seen[key]
 	})
 }
 

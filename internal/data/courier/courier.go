@@ -152,7 +152,7 @@ func hitch(err error) *api.Hitch {
 	lasting := []error{destination.ErrTaken, destination.ErrName, errForeign, errNested, errLost, ErrMissing}
 	return &api.Hitch{
 		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked), Empty: errors.Is(err, errEmpty), Spread: errors.Is(err, errSpread),
-		Lasting: slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(err, kind) }),
+		Lasting: slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(err, kind) }), Unclaimed: errors.Is(err, errUnclaimed),
 	}
 }
 

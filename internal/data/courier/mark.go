@@ -17,6 +17,8 @@ import (
 	"example.org/tess/internal/results"
 )
 
+var errUnclaimed = errors.New("the folder's " + results.MarkName + " is not seen from here, as if it had been removed, its disk were not mounted or its server were away")
+
 // checkMark keeps a task out of another's folder. The mark is made once, so it also shows that this store sees the same storage as the others.
 func (t *trip) checkMark(ctx context.Context) (err error) {
 	mark := destination.Small(results.MarkName, []byte(t.order.GetOwner()))
@@ -37,7 +39,7 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 	case errors.Is(err, destination.ErrTaken):
 		return fmt.Errorf("something else is given for the folder's %s, such as a login page", mark.Name)
 	case errors.Is(err, fs.ErrNotExist) && !t.order.GetClaim():
-		return fmt.Errorf("the folder's %s is not seen from here, as if it had been removed, its disk were not mounted or its server were away", mark.Name)
+		return errUnclaimed
 	}
 	return err
 }
