@@ -255,6 +255,8 @@ type Machine struct {
 	Saturated  float64 `json:"saturated"`  // the share of samples with over 90% in use
 	WakeP99S   float64 `json:"wake_p99_s"` // how late a sleeper woke
 	Bottleneck bool    `json:"bottleneck"`
+	// Pauses are the times in which it stood still, or was so starved that a sleeper did not wake.
+	Pauses []scenario.Span `json:"pauses,omitempty"`
 }
 
 // A Writer appends entries to a file, from any goroutine.

@@ -16,12 +16,14 @@ import (
 
 	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/shaper"
 )
 
 const (
 	sampleEvery = 500 * time.Millisecond
 	wakeEvery   = 20 * time.Millisecond
+	leastPause  = 250 * time.Millisecond
 )
 
 // Links records the counts of the network, if there is one, and flushes the history, until ctx ends.
@@ -70,9 +72,14 @@ func Load(ctx context.Context, log *history.Writer, name string) {
 	firstBusy, firstAll := ticks()
 	busy, all := firstBusy, firstAll
 	var samples, saturated float64
+	var pauses []scenario.Span
 	late := []float64{0}
 	for before := time.Now(); flow.Sleep(ctx, wakeEvery) == nil; before = time.Now() {
-		late = append(late, (time.Since(before) - wakeEvery).Seconds())
+		now := time.Now()
+		late = append(late, (now.Sub(before) - wakeEvery).Seconds())
+		if now.Sub(before) > leastPause {
+			pauses = append(pauses, scenario.Span{From: log.Seconds(before), To: log.Seconds(now)})
+		}
 		if len(late)%int(sampleEvery/wakeEvery) == 0 {
 			nowBusy, nowAll := ticks()
 			samples++
@@ -86,6 +93,7 @@ func Load(ctx context.Context, log *history.Writer, name string) {
 	load := &history.Machine{
 		Name: name, Cores: runtime.NumCPU(), OwnCores: (ownCPU() - cpu).Seconds() / time.Since(began).Seconds(),
 		Busy: (busy - firstBusy) / max(1, all-firstAll), Saturated: saturated / max(1, samples), WakeP99S: late[len(late)*99/100],
+		Pauses: pauses,
 	}
 	load.Bottleneck = load.Saturated > 0.1 || load.WakeP99S > 0.05
 	log.Add(history.Entry{Machine: load})
