@@ -1,7 +1,7 @@
-"""clocks.py REFERENCE ZERO: prints how far this machine's clock is ahead of that host's. Run it on the reference too.
+"""clocks.py REFERENCE ZERO: sets this machine's clock by that host's, as root. Run it on the reference too.
 
-A line has the night's time, the lead and the round trip by which it was measured, all in seconds.
-The lead is right to within half of that round trip.
+It then prints the night's time, how far this clock is ahead, and the round trip by which that was measured, in seconds.
+The lead is right to within half of that round trip, so start this before the links are slowed.
 """
 
 import contextlib
@@ -33,8 +33,12 @@ def ask() -> tuple[float, float]:
 
 
 threading.Thread(target=tell_the_time, daemon=True).start()
+is_set = False
 while True:
-    with contextlib.suppress(OSError):
-        trip, lead = min(ask() for _ in range(5))
+    with contextlib.suppress(TimeoutError):
+        trip, lead = min(ask() for _ in range(20))
         print(f"{time.time() - zero:.1f} {lead:.4f} {trip:.4f}", flush=True)
+        if not is_set and abs(lead) > trip / 2:
+            time.clock_settime(time.CLOCK_REALTIME, time.time() - lead)
+        is_set = True
     time.sleep(10)
