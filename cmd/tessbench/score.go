@@ -13,6 +13,7 @@ import (
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/score"
 	"example.org/tess/internal/bench/virtual"
+	"example.org/tess/internal/platform/garbage"
 )
 
 type scoring struct {
@@ -88,6 +89,7 @@ func (s *scoring) play(cmd *cobra.Command, rows []score.Row) (runs []score.Run, 
 		defer func() { err = errors.Join(err, f.Close()) }()
 		saved = f
 	}
+	go garbage.UseHugePages(cmd.Context(), func() bool { return true })
 	err = score.Play(cmd.Context(), rows, seeds, max(s.atOnce, 1), s.model, func(run score.Run) error {
 		runs = append(runs, run)
 		return json.NewEncoder(saved).Encode(run)

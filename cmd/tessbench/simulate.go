@@ -24,6 +24,7 @@ import (
 	"example.org/tess/internal/bench/virtual"
 	"example.org/tess/internal/bench/whatif"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/platform/garbage"
 )
 
 type simulation struct {
@@ -81,6 +82,7 @@ func newSimulateCommand() *cobra.Command {
 			if size.Full && size.Scale == 0 {
 				atOnce = 1
 			}
+			go garbage.UseHugePages(cmd.Context(), func() bool { return size.Full })
 			var rows [][]simulation // by scenario and policy, then by seed
 			var g errgroup.Group
 			g.SetLimit(atOnce)

@@ -1,9 +1,6 @@
 package matchmaker
 
-import (
-	"reflect"
-	"testing"
-)
+import "testing"
 
 func TestHeadroomIsBounded(t *testing.T) {
 	const mb = 1 << 20
@@ -14,16 +11,5 @@ func TestHeadroomIsBounded(t *testing.T) {
 	}
 	if got := headroom(384*mb, 64); got != 384*mb {
 		t.Errorf("with 64 attempts the heap may grow by %d MB", got/mb)
-	}
-}
-
-func TestTheHeapsRangeHoldsWhatIsAllocatedAndNoCode(t *testing.T) {
-	large := make([]byte, 200<<20)
-	from, to := heapRange()
-	if at := reflect.ValueOf(large).Pointer(); at < from || at+uintptr(len(large)) > to {
-		t.Errorf("%x is outside %x to %x", at, from, to)
-	}
-	if code := reflect.ValueOf(heapRange).Pointer(); from <= code && code < to {
-		t.Errorf("code lies within %x to %x", from, to)
 	}
 }

@@ -122,7 +122,7 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })
 	large := func() bool { return dispatcher.Attempts() >= manyAttempts }
 	go garbage.Unhurry(ctx, large)
-	go useHugePages(ctx, large)
+	go garbage.UseHugePages(ctx, large)
 	visits := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
 	users := userapi.New(userapi.Config{

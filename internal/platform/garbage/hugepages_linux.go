@@ -1,4 +1,4 @@
-package matchmaker
+package garbage
 
 import (
 	"bytes"
@@ -14,9 +14,9 @@ import (
 
 const movedAtOnce = 16 << 20
 
-// useHugePages moves the heap of a large grid's leader to huge pages as it grows, until ctx ends, on a kernel that gives those only when asked.
-// The dispatcher mostly waits for memory, and each wait is twice as long with small ones.
-func useHugePages(ctx context.Context, large func() bool) {
+// UseHugePages moves the heap to huge pages as it grows, whenever large says so and until ctx ends, on a kernel that gives those only when asked.
+// A large grid's planner mostly waits for memory, and each wait is twice as long with small ones.
+func UseHugePages(ctx context.Context, large func() bool) {
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {
 		return
 	}
