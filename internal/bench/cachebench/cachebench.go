@@ -33,6 +33,7 @@ type Options struct {
 	Congestion string    // TCP's algorithm on those links
 	Files      int       // in the part "start"
 	LargeBytes int64
+	Stampede   Stampede // in the part "limits"
 }
 
 // A Figure is one quantity, measured several times.
@@ -58,7 +59,7 @@ type bench struct {
 
 // Parts lists what can be measured.
 func Parts() []string {
-	return []string{"serve", "cost", "fill", "stage", "disk", "start", "crowd", "large"}
+	return []string{"serve", "cost", "fill", "stage", "disk", "start", "crowd", "large", "limits"}
 }
 
 // Run measures the parts in turn, and reports each figure as soon as it has it.
@@ -72,7 +73,7 @@ func Run(ctx context.Context, o Options, report func(Figure)) error {
 	}
 	parts := map[string]func(*bench, context.Context) error{
 		"serve": (*bench).serve, "fill": (*bench).fill, "stage": (*bench).stage, "disk": (*bench).disk,
-		"start": (*bench).start, "crowd": (*bench).crowd, "large": (*bench).large, "cost": (*bench).cost,
+		"start": (*bench).start, "crowd": (*bench).crowd, "large": (*bench).large, "cost": (*bench).cost, "limits": (*bench).limits,
 	}
 	for _, name := range o.Parts {
 		if parts[name] == nil {
