@@ -13,6 +13,9 @@ import (
 	"example.org/tess/internal/data/sealed"
 )
 
+// mostOpen bounds the segments that stay open between reads. A crowd's readers spend their time waiting, and would hold a file each.
+const mostOpen = 64
+
 // Read fills buf with the checked records of as many blocks of [first, end) as are held,
 // lie together and fit. There are none if first is not held. A block that fails its check is no longer held.
 func (h *Handle) Read(first, end int64, buf *sealed.Buffer) (sealed.Records, error) {
@@ -43,6 +46,9 @@ func (h *Handle) Read(first, end int64, buf *sealed.Buffer) (sealed.Records, err
 	err := h.openSegment(seg)
 	if err == nil {
 		n, err = unix.Pread(h.fd, buf[:to-from], from)
+	}
+	if s.opened.Load() > mostOpen {
+		h.closeSegment()
 	}
 	switch {
 	case errors.Is(err, unix.ENOENT):
@@ -116,6 +122,7 @@ func (h *Handle) openSegment(seg *segment) error {
 	fd, err := unix.Open(filepath.Join(h.store.segmentDir, seg.name()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
 		h.open, h.fd = seg, fd
+		h.store.opened.Add(1)
 	}
 	return err
 }
@@ -124,6 +131,7 @@ func (h *Handle) closeSegment() {
 	if h.open != nil {
 		_ = unix.Close(h.fd) // nothing was written
 		h.open = nil
+		h.store.opened.Add(-1)
 	}
 }
 

@@ -60,6 +60,7 @@ type Store struct {
 	running  sync.WaitGroup
 	sweeping sync.WaitGroup
 	swept    atomic.Bool
+	opened   atomic.Int64 // segments, by Handles
 	// emptying is held while evicted segments are removed, so that no write uses their room too soon.
 	emptying sync.Mutex
 
@@ -165,7 +166,7 @@ func (s *Store) Usage() (used, damaged int64) {
 type Handle struct {
 	store *Store
 	file  *file
-	// The segment read last stays open, which keeps the kernel's read-ahead going.
+	// The segment read last stays open, which keeps the kernel's read-ahead going, unless over mostOpen are.
 	open   *segment
 	fd     int
 	stored sealed.Stored // set by the first read

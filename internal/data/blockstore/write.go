@@ -21,7 +21,8 @@ type Writer struct {
 	seg      *segment // nil if the run passes through memory
 	count    int64    // of a run that does, what has yet to come
 	from, to int64    // the range of the segment's file that holds the run
-	out      *os.File
+	prepared bool
+	out      *os.File // from its first write on, so that a run which waits for the link holds no open file
 	known    content.File
 	buf      *sealed.Buffer // nil if nothing waits for Flush
 	records  sealed.Records // what does
@@ -117,7 +118,7 @@ func (s *Store) setLayout(seg *segment, l layout) {
 }
 
 // Prepare claims the run's space on disk. Call it before fetching, so that a full disk costs no traffic.
-func (w *Writer) Prepare() (err error) {
+func (w *Writer) Prepare() error {
 	s := w.store
 	s.emptyTrash()
 	if w.seg == nil {
@@ -128,10 +129,16 @@ func (w *Writer) Prepare() (err error) {
 	} else {
 		s.index.reopening.Wait()
 	}
-	if w.out, err = os.OpenFile(filepath.Join(s.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		err = s.allocate(w.out, w.from, w.to-w.from)
+	out, err := w.open()
+	if err == nil {
+		defer out.Close()
+		w.prepared, err = true, s.allocate(out, w.from, w.to-w.from)
 	}
 	return s.checkFull(err)
+}
+
+func (w *Writer) open() (*os.File, error) {
+	return os.OpenFile(filepath.Join(w.store.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600)
 }
 
 func allocate(f *os.File, offset, length int64) error {
@@ -190,8 +197,7 @@ func (w *Writer) write(r *sealed.Records) error {
 	count := min(r.End, seg.first()+seg.layout[i].end()) - r.First
 	from, to := seg.span(r.First, count, place)
 	s.mu.Unlock()
-	_, err := w.out.WriteAt(r.Bytes[:to-from], from)
-	err = s.checkFull(err)
+	err := s.checkFull(w.writeAt(r.Bytes[:to-from], from))
 	s.mu.Lock()
 	if err != nil {
 		return err
@@ -202,6 +208,16 @@ func (w *Writer) write(r *sealed.Records) error {
 	seg.writes++
 	r.First, r.Bytes = r.First+count, r.Bytes[to-from:]
 	return nil
+}
+
+func (w *Writer) writeAt(p []byte, offset int64) (err error) {
+	if w.out == nil {
+		if w.out, err = w.open(); err != nil {
+			return err
+		}
+	}
+	_, err = w.out.WriteAt(p, offset)
+	return err
 }
 
 // Passing reports whether the run goes to memory.
@@ -231,7 +247,7 @@ func (w *Writer) release() {
 		s.trash = append(s.trash, seg.name()) // Prepare may have made the file again
 	case seg.held == 0 && seg.writers == 0:
 		s.drop(seg)
-	case w.out != nil:
+	case w.prepared:
 		seg.layout = slices.Clone(seg.layout) // without the room that it grew into
 		s.index.note(seg)
 		s.markDirty(seg.file)

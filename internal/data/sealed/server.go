@@ -14,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/door"
 	"example.org/tess/internal/platform/turn"
 )
 
@@ -40,9 +41,11 @@ func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.H
 			var req *api.ReadRequest
 			reply.extendDeadline()
 			if req, err = readRequest(secure, &buf); err == nil {
+				door.SetIdle(secure, false)
 				reply.beat = max(time.Duration(req.GetBeatMs())*time.Millisecond, minBeat)
 				reply.follows = false
 				err = reply.end(serve(r.Context(), req, reply))
+				door.SetIdle(secure, true)
 			}
 		}
 	})

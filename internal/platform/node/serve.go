@@ -18,11 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/cores"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/door"
 )
 
 // ZerosPath, with a number up to MostZeros, answers a cache's GET with so many zeros. By those it times the way from this server.
@@ -96,6 +98,15 @@ func (n *Node) TLS() *tls.Config {
 	}
 }
 
+func (n *Node) behindDoor() net.Listener {
+	warning := rate.Sometimes{Interval: time.Minute}
+	return door.New(n.Listener, door.Seats, func() {
+		warning.Do(func() {
+			n.Log.Warn("callers take turns, since the limit on open files is too low for them all", "connections", door.Seats())
+		})
+	})
+}
+
 // Serve answers requests and runs the role's loops until ctx ends or one of them fails, and waits for the loops.
 // Requests' contexts end with it.
 func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) error {
@@ -116,13 +127,14 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 		Handler:           requests.track(logPanics(n.Log, n.noteCalls(n.Mux))),
 		TLSConfig:         n.askingServers(n.TLS()),
 		ConnContext:       n.withPeer,
+		ConnState:         func(conn net.Conn, state http.ConnState) { door.SetIdle(conn.(*tls.Conn), state == http.StateIdle) },
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 10000, MaxReceiveBufferPerConnection: dial.Window, MaxReceiveBufferPerStream: dial.Window, MaxReadFrameSize: dial.Frame},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 	}
-	g.Go(func() error { return server.ServeTLS(n.Listener, "", "") })
+	g.Go(func() error { return server.ServeTLS(n.behindDoor(), "", "") })
 	g.Go(func() error {
 		<-running.Done()
 		defer requests.drain()
