@@ -106,9 +106,7 @@ func (b *bench) withGrid(ctx context.Context, name string, spec localgrid.Spec, 
 	return use(g)
 }
 
-func (g *grid) newClient() *cacheclient.Client { return g.clientIn(region) }
-
-func (g *grid) clientIn(region string) *cacheclient.Client {
+func (g *grid) newClient() *cacheclient.Client {
 	return cacheclient.New(g.admin.Dialer(), region, func() *api.Directory { return g.directory })
 }
 

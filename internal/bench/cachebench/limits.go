@@ -45,6 +45,8 @@ type stampede struct {
 	Stampede
 	grid  *grid
 	noise []byte
+	// directories has each region's.
+	directories []*api.Directory
 
 	done, failed, wrong atomic.Int64
 	firstFailure        atomic.Pointer[error]
@@ -74,6 +76,13 @@ func (b *bench) limits(ctx context.Context) error {
 	}
 	return b.withGrid(ctx, "grid", b.regions(s.Stampede), s.Files+1, func(g *grid) error {
 		s.grid = g
+		for i := range s.Regions {
+			opened, err := g.admin.Datasets.Open(ctx, &api.OpenRequest{Dataset: dataset, Path: fileName(0), Region: regionName(i)})
+			if err != nil {
+				return err
+			}
+			s.directories = append(s.directories, opened.GetDirectory())
+		}
 		servers := []*gauge{{name: cacheName(0), role: api.Role_ROLE_CACHE}, {name: originName, role: api.Role_ROLE_ORIGIN}}
 		for _, server := range servers {
 			if err := b.confine(g, server.name); err != nil {
@@ -157,7 +166,7 @@ func (s *stampede) run(ctx context.Context) []time.Duration {
 	defer cancel()
 	clients := make([]*cacheclient.Client, s.Pilots)
 	for i := range clients {
-		clients[i] = s.grid.clientIn(regionName(i % s.Regions))
+		clients[i] = cacheclient.New(s.grid.admin.Dialer(), regionName(i%s.Regions), func() *api.Directory { return s.directories[i%s.Regions] })
 		defer clients[i].Close()
 	}
 	waits := make([]time.Duration, s.Pilots*s.Reads)

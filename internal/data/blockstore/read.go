@@ -13,7 +13,7 @@ import (
 	"example.org/tess/internal/data/sealed"
 )
 
-// mostOpen bounds the segments that stay open between reads. A crowd's readers spend their time waiting, and would hold a file each.
+// mostOpen bounds the segments that stay open while they are not in use. A crowd's readers and runs spend their time waiting, and would hold a file each.
 const mostOpen = 64
 
 // Read fills buf with the checked records of as many blocks of [first, end) as are held,

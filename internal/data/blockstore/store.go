@@ -60,7 +60,7 @@ type Store struct {
 	running  sync.WaitGroup
 	sweeping sync.WaitGroup
 	swept    atomic.Bool
-	opened   atomic.Int64 // segments, by Handles
+	opened   atomic.Int64 // segments, by Handles and Writers
 	// emptying is held while evicted segments are removed, so that no write uses their room too soon.
 	emptying sync.Mutex
 

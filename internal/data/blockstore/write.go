@@ -22,7 +22,7 @@ type Writer struct {
 	count    int64    // of a run that does, what has yet to come
 	from, to int64    // the range of the segment's file that holds the run
 	prepared bool
-	out      *os.File // from its first write on, so that a run which waits for the link holds no open file
+	out      *os.File // nil until its first write, if over mostOpen segments are open
 	known    content.File
 	buf      *sealed.Buffer // nil if nothing waits for Flush
 	records  sealed.Records // what does
@@ -129,16 +129,32 @@ func (w *Writer) Prepare() error {
 	} else {
 		s.index.reopening.Wait()
 	}
-	out, err := w.open()
+	err := w.open()
 	if err == nil {
-		defer out.Close()
-		w.prepared, err = true, s.allocate(out, w.from, w.to-w.from)
+		w.prepared, err = true, s.allocate(w.out, w.from, w.to-w.from)
+	}
+	if s.opened.Load() > mostOpen {
+		w.closeSegment()
 	}
 	return s.checkFull(err)
 }
 
-func (w *Writer) open() (*os.File, error) {
-	return os.OpenFile(filepath.Join(w.store.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600)
+func (w *Writer) open() (err error) {
+	if w.out != nil {
+		return nil
+	}
+	if w.out, err = os.OpenFile(filepath.Join(w.store.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		w.store.opened.Add(1)
+	}
+	return err
+}
+
+func (w *Writer) closeSegment() {
+	if w.out != nil {
+		_ = w.out.Close() // a write that was lost will fail its check
+		w.out = nil
+		w.store.opened.Add(-1)
+	}
 }
 
 func allocate(f *os.File, offset, length int64) error {
@@ -197,7 +213,11 @@ func (w *Writer) write(r *sealed.Records) error {
 	count := min(r.End, seg.first()+seg.layout[i].end()) - r.First
 	from, to := seg.span(r.First, count, place)
 	s.mu.Unlock()
-	err := s.checkFull(w.writeAt(r.Bytes[:to-from], from))
+	err := w.open()
+	if err == nil {
+		_, err = w.out.WriteAt(r.Bytes[:to-from], from)
+	}
+	err = s.checkFull(err)
 	s.mu.Lock()
 	if err != nil {
 		return err
@@ -210,24 +230,12 @@ func (w *Writer) write(r *sealed.Records) error {
 	return nil
 }
 
-func (w *Writer) writeAt(p []byte, offset int64) (err error) {
-	if w.out == nil {
-		if w.out, err = w.open(); err != nil {
-			return err
-		}
-	}
-	_, err = w.out.WriteAt(p, offset)
-	return err
-}
-
 // Passing reports whether the run goes to memory.
 func (w *Writer) Passing() bool { return w.seg == nil }
 
 // Close ends the run, whether or not all its blocks came.
 func (w *Writer) Close() {
-	if w.out != nil {
-		_ = w.out.Close() // a write that was lost will fail its check
-	}
+	w.closeSegment()
 	w.store.mu.Lock()
 	defer w.store.mu.Unlock()
 	w.release()
