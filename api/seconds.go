@@ -47,11 +47,6 @@ func (s *TaskSpec) ListsFriends() bool {
 	return slices.ContainsFunc(s.GetFriends(), func(f *SecondInput) bool { return len(f.GetPairs()) > 0 })
 }
 
-// Past08 reports whether a matchmaker of release 0.8 would take the task for another, since it ignores what it does not know.
-func (s *TaskSpec) Past08() bool {
-	return s.ListsFriends() || s.GetNoJobNumber() || s.GetFinalExit() != 0 || s.GetProgram().GetSeedsPerFile() > 0 || s.GetProgram().GetAutoSave()
-}
-
 // Paired lists each of the binding's inputs, followed by its friends.
 func (b *Binding) Paired() []*Input {
 	if len(b.GetFriends()) == 0 {

@@ -10,15 +10,14 @@ const (
 	ArchTag      = "arch="     // followed by a CPU architecture as Go names it
 	CVMFSTag     = "cvmfs="    // followed by the name of a repository that the machine has
 	ApptainerTag = "apptainer" // it can run a job in an image
-	// Every pilot of release 0.8 or later has these five. Stored tasks ask for them.
+	// Every pilot of release 0.9 or later has these six. Stored tasks ask for them.
 	EntriesTag    = ownTag + "entries"
 	PacksTag      = ownTag + "packs"
 	SafeguardsTag = ownTag + "safeguards"
 	NightsTag     = ownTag + "nights"
 	MendedTag     = ownTag + "mended"
-	// RuledTag is on the pilots of release 0.9 and later. A task that one of 0.8 would run differently asks for it.
-	RuledTag = ownTag + "ruled"
-	// ComparedTag is on those of later releases than 0.9, and is asked for likewise.
+	RuledTag      = ownTag + "ruled"
+	// ComparedTag is on those of later releases than 0.9. A task that a pilot of 0.9 would run differently asks for it.
 	ComparedTag = ownTag + "compared"
 	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"

@@ -12,8 +12,8 @@ import (
 // Release is the number of the release that this build is, or leads up to.
 const Release = "0.9.0"
 
-// OldestPeer is the oldest release whose servers, pilots and clients may run beside this one's.
-const OldestPeer = "0.8.0"
+// OldestPeer is the oldest release whose servers and pilots may run beside this one's.
+const OldestPeer = "0.9.0"
 
 // IsTooOld reports whether what Version gave a server is that of a release before OldestPeer.
 func IsTooOld(version string) bool {

@@ -14,7 +14,7 @@ func (c *Client) Named(ctx context.Context, pattern string, allUsers bool) (task
 		if err != nil {
 			return nil, err
 		}
-		if task.GetRetryOf() == 0 && api.NameFits(pattern, task.GetName()) { // a leader of 0.8 sends them all
+		if task.GetRetryOf() == 0 {
 			tasks = append(tasks, task)
 		}
 	}

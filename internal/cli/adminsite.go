@@ -48,7 +48,7 @@ func newSiteCommand() *cobra.Command {
 				return err
 			}
 			switch {
-			case join == "" && proto.Equal(down, &api.Downtime{Site: down.Site}): // which release 0.8 can do too
+			case join == "" && proto.Equal(down, &api.Downtime{Site: down.Site}):
 				_, err = c.Admin.DrainSite(cmd.Context(), &api.DrainSiteRequest{Name: down.Site, Resume: resume})
 			case resume:
 				_, err = c.Upkeep.EndDowntimes(cmd.Context(), down)

@@ -94,7 +94,7 @@ func (o *usageOptions) printUsage(cmd *cobra.Command, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if resp.GetWholeDays() || (o.from.exact || o.to.exact) && resp.GetToMs() == 0 { // release 0.8 does not say
+	if resp.GetWholeDays() {
 		warn(cmd, []string{"that period is known only by the day, so this counts the whole UTC days that it touches"})
 	}
 	if *o.asJSON {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,11 +17,10 @@ import (
 
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/platform/node"
 )
 
 // The commits whose stored state every later build must open. The servers of the last may also run beside this build's.
-const release04, release05, release06, release07, release08 = "5283ddd", "dfe7d0b", "e196230a", "5851f63e", "ad5bc51c"
+const release04, release05, release06, release07, release08, release09 = "5283ddd", "dfe7d0b", "e196230a", "5851f63e", "ad5bc51c", "f74acba1"
 
 // buildRelease builds one from the repository's history, since a stored grid's certificates would expire.
 func buildRelease(t *testing.T, commit string) string {
@@ -103,6 +101,7 @@ func TestUpgradeFromRelease05(t *testing.T) { testUpgrade(t, release05) }
 func TestUpgradeFromRelease06(t *testing.T) { testUpgrade(t, release06) }
 func TestUpgradeFromRelease07(t *testing.T) { testUpgrade(t, release07) }
 func TestUpgradeFromRelease08(t *testing.T) { testUpgrade(t, release08) }
+func TestUpgradeFromRelease09(t *testing.T) { testUpgrade(t, release09) }
 
 func testUpgrade(t *testing.T, commit string) {
 	t.Parallel()
@@ -179,13 +178,13 @@ func testUpgrade(t *testing.T, commit string) {
 		refuses(t, now, "nightly is a robot", "admin", "token", "issue", "user", "nightly")
 	})
 
-	t.Run("its backups are restored", func(t *testing.T) { testOldBackups(t, old, commit == release07 || commit == release08) })
+	t.Run("its backups are restored", func(t *testing.T) { testOldBackups(t, old, !before06 && commit != release06) })
 
 	if commit == release05 {
 		t.Run("chains that wait through it mean what they meant", func(t *testing.T) { testWaitingChains(t, old) })
 	}
 
-	if commit != release08 {
+	if commit != release09 {
 		t.Run("its servers, pilots and clients are refused", func(t *testing.T) { testOldPeers(t, old, before06) })
 		return
 	}
@@ -201,19 +200,12 @@ func testUpgrade(t *testing.T, commit string) {
 		for _, name := range named(g.Grid, "factory") {
 			g.Signal(name, syscall.SIGTERM)
 			g.Wait(name)
-			// This build wrote its file. Pilots of the old one cannot share a --dir, and its own grids gave them none.
-			argv := g.Process(name).Argv
-			file := argv[slices.Index(argv, "--config")+1]
-			sharedDir, text := regexp.MustCompile(`(?m)^ *- --dir\n.*\n`), must(os.ReadFile(file))
-			if err := os.WriteFile(file, sharedDir.ReplaceAll(text, nil), 0o600); err != nil || !sharedDir.Match(text) {
-				t.Fatalf("take --dir out of %s: %v", text, err)
-			}
 			startNodes(t, g.Grid, name)
 		}
 		if err := localgrid.Install(gridtest.Build(t), program); err != nil {
 			t.Fatal(err)
 		}
-		archiveAfter(t, g.Grid, 1) // which begins when the last matchmaker has been upgraded
+		archiveAfter(t, g.Grid, 1)
 		l := &ledger{t: t, g: g.Grid}
 		stop, stopReading := l.load(), readColdFiles(t, g.Grid)
 		stranger := g.As("stranger")
@@ -232,14 +224,6 @@ func testUpgrade(t *testing.T, commit string) {
 		}
 		stop()
 		stopReading()
-		stop = l.load()
-		g.Write(g.Work, "brief.yaml", regexp.MustCompile(`lease: .*`).ReplaceAll([]byte(g.Run("admin", "layout")), []byte("lease: 2s"))) // the grid waits ten
-		g.Run("admin", "apply", "brief.yaml")
-		g.Eventually("tokens that only a shared key has signed are refused", func() bool {
-			return node.SavedDirectory(g.Process("store-0").Dir).GetProofsOnly()
-		})
-		l.complete()
-		stop()
 		l.audit(l.tasks...)
 		g.checkRecords(t, g.Grid)
 		for _, p := range g.Processes() {
@@ -277,7 +261,7 @@ func testWaitingChains(t *testing.T, program string) {
 
 func testOldPeers(t *testing.T, old string, before06 bool) {
 	t.Parallel()
-	const cause = "of a release before 0.8.0"
+	const cause = "of a release before 0.9.0"
 	g, program := foundLegacy(t, old), gridtest.Build(t)
 	refuses(t, g.Using(program), "the grid is "+cause, "submit", "--", "true")
 	if before06 {
@@ -312,7 +296,7 @@ func testOldPeers(t *testing.T, old string, before06 bool) {
 	g.checkRecords(t, now)
 	if before06 {
 		runOld("pilot", cause)
-	} else { // it enters as one of 0.8 does, and is sent away at its first request
+	} else { // it enters as one of 0.9 does, and is sent away at its first request
 		runOld("pilot", "leaving")
 		if problems, _, _ := now.Try("grid", "--check"); !strings.Contains(problems, cause) {
 			t.Errorf("the check does not name the old pilot: %s", problems)

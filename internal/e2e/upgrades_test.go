@@ -17,7 +17,7 @@ import (
 func TestPromisesHoldWhileAGridIsUpgraded(t *testing.T) {
 	onlyInTheLongCheck(t)
 	const jobs, steps = 2, 12
-	old, dir, shape := buildRelease(t, release08), t.TempDir(), roomyShape()
+	old, dir, shape := buildRelease(t, release09), t.TempDir(), roomyShape()
 	shape.Archive, shape.Mounts = t.TempDir(), []string{t.TempDir()}
 	t.Cleanup(func() { _ = localgrid.Down(dir) })
 	for _, args := range [][]string{{"up", "--detach"}, {"down"}} {

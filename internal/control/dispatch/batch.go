@@ -120,7 +120,7 @@ func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 	}
 	run := &queue.Run{Attempt: bound, Incarnation: p.id, Resources: api.NewResources(b.Resources)}
 	run.Token, run.Personal = p.session.GetId(), stock.OnlyUser(p.session, p.request) != ""
-	run.Seals = r.Known(queue.Ruled) && slices.Contains(p.request.GetMachine().GetTags(), api.RuledTag)
+	run.Seals = true
 	r.log(&queue.Op{Bind: run}, func(accepted bool) {
 		if accepted || a.logged {
 			r.metrics.bound.Inc()

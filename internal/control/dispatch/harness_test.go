@@ -40,7 +40,6 @@ type grid struct {
 	storesDown  atomic.Bool
 	storeAlone  atomic.Bool
 	unkept      atomic.Bool            // the stores lack the log
-	oldMember   atomic.Bool            // one matchmaker is still of release 0.8
 	beforeApply atomic.Pointer[func()] // of each command to the queue
 	bugs        map[string]float64     // what the counters of the dispatcher's own bugs must be at the end
 	copies      atomic.Int32           // the receipts.Verdict on every output
@@ -89,7 +88,7 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	return g
 }
 
-func (g *grid) known(feature uint32) bool { return feature < queue.Ruled || !g.oldMember.Load() }
+func (g *grid) known(feature uint32) bool { return feature <= queue.Mended }
 
 // hooked is a queue that a test can slow down.
 type hooked struct {

@@ -106,7 +106,7 @@ func (r *reconciler) logHours() {
 		return
 	}
 	r.hours.nextLog = r.now + hoursLeases*r.lease()
-	if !r.LogsHours || r.Queue.Needed() < queue.Ruled || r.Unkept != nil && r.Unkept() {
+	if !r.LogsHours || r.Unkept != nil && r.Unkept() {
 		r.hours.Shed()
 		return
 	}

@@ -335,7 +335,7 @@ func (r *reconciler) enrol(p *pilot) {
 	if p.site.region != "" && p.site.region != p.region { // its site has moved, and it knows only the old region's caches
 		p.dismissed = true
 	}
-	if !p.dismissed && !p.enrolled && !slices.Contains(req.GetMachine().GetTags(), api.MendedTag) { // as every pilot of release 0.8 has
+	if !p.dismissed && !p.enrolled && !slices.Contains(req.GetMachine().GetTags(), api.RuledTag) {
 		p.dismissed, p.tooOld = true, true
 		r.health.Complain(&p.health, api.TooOld("pilot "+p.name).Error(), orphanLeases*r.lease())
 	}

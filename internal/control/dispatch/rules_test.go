@@ -35,13 +35,13 @@ func TestAnOldTaskWhoseMeaningIsUnknownIsHeldUntilItsOwnerChooses(t *testing.T) 
 	}
 }
 
-func TestAPilotFromBeforeRelease08IsDismissedAndNamed(t *testing.T) {
+func TestAPilotFromBeforeRelease09IsDismissedAndNamed(t *testing.T) {
 	g := start(t, nil)
 	task, p := g.submit(1), g.pilot("old")
-	p.tags = []string{api.EntriesTag, api.PacksTag, api.SafeguardsTag, api.NightsTag}
+	p.tags = []string{api.EntriesTag, api.PacksTag, api.SafeguardsTag, api.NightsTag, api.MendedTag}
 	p.until("it is dismissed", &api.SyncRequest{}, (*api.SyncResponse).GetDismissed)
 	state, err := g.Live(t.Context())
-	if err != nil || !g.job(task).Waiting || !strings.Contains(state.GetSites()[0].GetProblem(), "pilot old is of a release before 0.8.0") {
+	if err != nil || !g.job(task).Waiting || !strings.Contains(state.GetSites()[0].GetProblem(), "pilot old is of a release before 0.9.0") {
 		t.Errorf("the job is %s, and the sites are %v: %v", g.job(task).State, state.GetSites(), err)
 	}
 }
@@ -56,7 +56,7 @@ func TestAPilotThatIsTooOldHasNotJoinedForItsFactory(t *testing.T) {
 	}
 	joined()
 	old := g.pilot("f-old")
-	old.tags = []string{api.EntriesTag, api.PacksTag, api.SafeguardsTag, api.NightsTag}
+	old.tags = []string{api.EntriesTag, api.PacksTag, api.SafeguardsTag, api.NightsTag, api.MendedTag}
 	old.until("it is dismissed", &api.SyncRequest{}, (*api.SyncResponse).GetDismissed)
 	g.submit(1)
 	g.pilot("f-new").take()

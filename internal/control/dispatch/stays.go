@@ -21,7 +21,7 @@ func (r *reconciler) logStays(p *pilot) {
 	}
 	for _, report := range p.request.GetReports() {
 		stay(report.GetId(), report.GetUsage().GetWallS(), report.GetUsage())
-		if objectOf(report) == api.LastLogsObject(report.GetId()) && r.Known(queue.Ruled) {
+		if objectOf(report) == api.LastLogsObject(report.GetId()) {
 			r.log(&queue.Op{Stay: &queue.Stay{Id: report.GetId(), Incarnation: p.id, WallS: report.GetUsage().GetWallS(), Logs: report.GetStored()}}, nil)
 		}
 	}

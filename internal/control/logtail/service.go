@@ -41,8 +41,6 @@ type Config struct {
 	Log      *replica.Replica
 	Machine  *Machine
 	Registry *registry.Machine
-	// MayEnrol reports whether every member knows Command_Roster.
-	MayEnrol func() bool
 	// Recall is registry.Service's.
 	Recall func(context.Context, *api.Directory) error
 }
@@ -302,7 +300,7 @@ func (s *Service) Lead(ctx context.Context) {
 	var listed *api.Directory
 	for ticker := time.NewTicker(review); ; {
 		var next *Command
-		d, mayEnrol := s.Registry.State().GetDirectory(), s.MayEnrol()
+		d := s.Registry.State().GetDirectory()
 		committed, err := s.Log.Committed(mark.Term) // after d, so that it covers that
 		if err != nil {
 			return
@@ -316,7 +314,7 @@ func (s *Service) Lead(ctx context.Context) {
 			o.doubted = o.doubted && s.Log.Small()
 			if o.maySucceed() {
 				next = &Command{Kind: &Command_Succeeded{true}}
-			} else if mayEnrol || o.ledger.GetRoster() != nil {
+			} else {
 				next = o.enrol()
 			}
 		})

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io"
 
-	"connectrpc.com/connect"
-
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
 )
@@ -34,9 +32,6 @@ type storeReceiver struct {
 
 func (r storeReceiver) Received(ctx context.Context) (int64, error) {
 	has, err := r.store.Received(ctx, r.head)
-	if connect.CodeOf(err) == connect.CodeUnimplemented { // release 0.8
-		return 0, nil
-	}
 	return int64(has.GetSkip()) * piece, err
 }
 

@@ -21,7 +21,7 @@ import (
 const testimonyWait = 2 * time.Second
 
 var (
-	errNoRoster = errors.New("a matchmaker of release 0.8 could still come to lead")
+	errNoRoster = errors.New("this log is from before release 0.9, and does not say which stores count")
 	// Only a log that has the stores' last entry is sure to name all that could have confirmed the next.
 	errLacksEntries = errors.New("the stores know of entries that this disk lacks. If no other disk has them, restore a backup")
 )

@@ -89,7 +89,6 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 	members := registry.NewService(m.registry, log, m.queue)
 	tail := logtail.New(logtail.Config{
 		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Recall: members.Recall,
-		MayEnrol: func() bool { return m.queue.Needed() >= queue.Ruled },
 	})
 	defer tail.Close()
 	forward := newForwarder(n, log, newHistoryGuard(n, log, m.registry, tail))

@@ -118,7 +118,7 @@ func lostHistory(found *logtail.Recovered) (lost queue.Spent) {
 		}
 	}
 	latest := cmp.Or(found.Forgotten, found)
-	lost.Paced, lost.Ruled = latest.Registry.AllReported(queue.Oldest), latest.Registry.AllReported(queue.Ruled)
+	lost.Paced, lost.Ruled = latest.Registry.AllReported(queue.Paced), latest.Registry.AllReported(queue.Ruled)
 	lost.Wishes = latest.Spent.Since(found.Spent.Wishes)
 	return lost
 }

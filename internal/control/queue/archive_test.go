@@ -308,8 +308,9 @@ func TestCopiesAreStillDroppedOnceAStoppedDeliveryGoesOn(t *testing.T) {
 	}
 }
 
-func TestNothingIsArchivedWhileRelease08MayApplyTheLog(t *testing.T) {
+func TestNothingIsArchivedInALogOfRelease08(t *testing.T) {
 	m := newMember(t)
+	m.oldLog = true
 	m.runAll(newInfo("ada", 1))
 	if _, err := Unarchived(m.db, 0, math.MaxInt64, func(task uint64) bool { t.Errorf("task %d is due", task); return true }); err != nil {
 		t.Fatal(err)

@@ -9,9 +9,9 @@ import (
 // A member stops at a command that it does not know, and ignores such a field. Members are upgraded one at a time, so a
 // leader holds back what a release adds to the log until all know it. Each reports the last addition that it knows.
 const (
-	// Oldest is all that release 0.8 knows. A member that knows less stops at the first command of this build.
-	Oldest = 10 + iota
-	// Ruled is all that past08 names, and what the catalogue, the registry and the log's copy have gained since release 0.8.
+	// Paced is all that release 0.8 knows. Only a restore asks for it, of a stored history.
+	Paced = 10 + iota
+	// Ruled is all that release 0.9 knows. A member that knows less stops at the first command of this build.
 	Ruled
 	// Mended is all that past09 names, and what the catalogue, the registry and the log's copy have gained since release 0.9.
 	Mended
@@ -27,7 +27,7 @@ func (q *Queue) Needed() uint32 {
 	case formatPast08:
 		return Ruled
 	case formatPast07:
-		return Oldest
+		return Paced
 	}
 	return 0
 }
@@ -39,7 +39,7 @@ func (c *Command) past09() bool {
 		c.GetJudge() != nil || c.GetSubmit().GetInfo().GetSpec().GetNeedsVerdict()
 }
 
-// past08 is the same for release 0.8.
+// past08 is the same for release 0.8. With past07 and past06, it gives the commands of old logs the formats that they had when they were first applied.
 func (c *Command) past08() bool {
 	return c.GetVersion() == formatPast08 || c.GetControl().GetSalvages() || c.GetSalvaged() != nil || c.GetArchiveJobs() != nil || c.GetRecall() != nil ||
 		c.GetSubmit().GetInfo().GetSpec().ListsFriends() || c.GetSubmit().GetInfo().GetSpec().GetFinalExit() != 0 ||
@@ -47,7 +47,6 @@ func (c *Command) past08() bool {
 		c.GetSubmit().GetInfo().GetSpec().GetProgram().GetSeedsPerFile() > 0 || c.GetSubmit().GetSeal().GetSeedsKey() != 0 || c.GetStart().GetSeal().GetSeedsKey() != 0 || c.GetRestored().GetSkipsSeeds()
 }
 
-// past07 is the same for release 0.7. With past06, it gives the commands of old logs the formats that they had when they were first applied.
 func (c *Command) past07() bool {
 	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetUnheard() || op.GetStay().GetTells() || op.GetAdopt().GetBegun() }) ||
 		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return a.GetRemoved() > 0 || a.GetFound() > 0 || a.GetUrl() != "" }) ||

@@ -26,8 +26,8 @@ const (
 	// Each of these is the format at which the release in its name stops.
 	formatPast05 = 3
 	formatPast06 = 4
-	formatPast07 = 5 // the least that this build writes
-	formatPast08 = 6
+	formatPast07 = 5
+	formatPast08 = 6 // the least that this build writes
 	formatPast09 = 7
 )
 
@@ -70,7 +70,7 @@ type Result struct {
 
 // Encode marshals a command for the log.
 func Encode(c *Command) ([]byte, error) {
-	c.Version = max(c.format(), formatPast07)
+	c.Version = max(c.format(), formatPast08)
 	return proto.Marshal(c)
 }
 

@@ -124,7 +124,7 @@ func TestUnknownFormatsAreRefused(t *testing.T) {
 	}
 }
 
-func TestReleasesBefore06StopAtEveryCommandAndRefuseTheRecords(t *testing.T) {
+func TestReleasesBefore09StopAtEveryCommandAndRefuseTheRecords(t *testing.T) {
 	m := newMember(t)
 	c, logged, counters := submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}), &Command{}, &Counters{}
 	cmd, err := Encode(c)
@@ -132,7 +132,7 @@ func TestReleasesBefore06StopAtEveryCommandAndRefuseTheRecords(t *testing.T) {
 	m.check(proto.Unmarshal(cmd, logged))
 	m.check(m.do(c).Err)
 	_, err = record.Get(m.db, countersKey(), counters)
-	if m.check(err); logged.GetVersion() != formatPast07 || counters.GetVersion() != formatPast07 {
+	if m.check(err); logged.GetVersion() != formatPast08 || counters.GetVersion() != formatPast08 {
 		t.Errorf("the command has format %d, and the records %d", logged.GetVersion(), counters.GetVersion())
 	}
 }

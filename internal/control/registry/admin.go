@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/secret"
@@ -22,8 +21,8 @@ import (
 // GetDirectory implements api.AdminHandler.
 func (s *Service) GetDirectory(ctx context.Context, _ *api.GetDirectoryRequest) (*api.Directory, error) {
 	state, err := s.latest(ctx)
-	if err != nil || !s.Known(queue.Ruled) { // a leader of release 0.8 would take what hides a secret for a new one
-		return state.GetDirectory(), err
+	if err != nil {
+		return nil, err
 	}
 	return secret.Hide(state.Directory), nil
 }

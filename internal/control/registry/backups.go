@@ -15,7 +15,7 @@ import (
 func (s *Service) NoteBackup(ctx context.Context, req *api.NoteBackupRequest) (_ *api.NoteBackupResponse, err error) {
 	_, err = s.change(ctx, func(next *State) error {
 		next.BackedUpMs, next.Act = s.log.Now().UnixMilli(), actOf(ctx, "backup")
-		if newest := next.Directory.KeyIds[0]; next.Directory.GetProofsOnly() && req.KeyId != nil && req.GetKeyId() == newest {
+		if newest := next.Directory.KeyIds[0]; req.KeyId != nil && req.GetKeyId() == newest {
 			next.BackedUpKey = newest
 		}
 		return nil
@@ -25,20 +25,13 @@ func (s *Service) NoteBackup(ctx context.Context, req *api.NoteBackupRequest) (_
 
 // Authority is what this state's holder signs passes with.
 func (s *State) Authority() auth.CA {
-	var masters [][]byte
-	if s.Directory.GetProofsOnly() { // a store of release 0.8 takes only the plain pass
-		masters = slices.Collect(maps.Values(s.Masters))
-	}
-	return auth.CA{Certificate: s.CaCertificate, Key: s.CaKey, Masters: append(masters, s.GateMasters...)}
+	return auth.CA{Certificate: s.CaCertificate, Key: s.CaKey, Masters: append(slices.Collect(maps.Values(s.Masters)), s.GateMasters...)}
 }
 
 // shutOutBackups has the stores refuse every backup that lacks the newest key. There must be one that has it.
 func (s *State) shutOutBackups() error {
 	newest := s.Directory.KeyIds[0]
-	switch {
-	case !s.Directory.GetProofsOnly():
-		return errors.New("backups can be shut out only once every server is upgraded, and the jobs from before that have ended")
-	case s.BackedUpKey != newest:
+	if s.BackedUpKey != newest {
 		return errors.New("no backup would be left that can be restored: take one with `tess admin backup`, now that the key is rotated")
 	}
 	s.setGate(s.Masters[newest])

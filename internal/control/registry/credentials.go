@@ -70,9 +70,6 @@ func (Credentials) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error
 
 func (s *Service) logCredential(ctx context.Context, c *Credential) error {
 	act := c.Act
-	if !s.Known(queue.Ruled) {
-		c.Act = nil
-	}
 	cmd, err := proto.Marshal(c)
 	if err != nil {
 		return err

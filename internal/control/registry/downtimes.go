@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -86,8 +85,6 @@ func (s *Service) changeDowntimes(ctx context.Context, req *api.Downtime, edit f
 	return s.changeSite(ctx, req.Site, func(next *State) error {
 		if next.Directory.Site(req.Site) == nil {
 			return noSite(req.Site)
-		} else if !s.Known(queue.Ruled) {
-			return errors.New("downtimes need every matchmaker to be of release 0.9; until then an admin can drain a whole site")
 		}
 		return edit(next)
 	})

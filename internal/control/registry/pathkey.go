@@ -13,5 +13,5 @@ import (
 // GetPathKey implements api.SecretsHandler. The key comes from the authority's, so it outlasts rotations and restores, as tasks do.
 func (s *Service) GetPathKey(ctx context.Context, _ *api.GetPathKeyRequest) (*api.PathKey, error) {
 	secret, err := hkdf.Key(sha256.New, s.machine.State().CaKey, nil, "paths of "+auth.Caller(ctx).GetName(), sha256.Size)
-	return &api.PathKey{Secret: secret, Upgraded: s.Known(queue.Ruled), KeepsVerdicts: s.Known(queue.Mended)}, err
+	return &api.PathKey{Secret: secret, Upgraded: true, KeepsVerdicts: s.Known(queue.Mended)}, err
 }

@@ -1,8 +1,8 @@
 package registry_test
 
 import (
+	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -10,28 +10,25 @@ import (
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node/nodetest"
-	"example.org/tess/internal/platform/waittest"
 )
 
-func TestAnUpgradedGridDemandsProofsOnceItsLastServerMakesThem(t *testing.T) {
-	g := nodetest.New(t, &api.Settings{LeaseS: registry.MinLease.Seconds()})
+// Bug 6609.
+func TestAnUpgradedGridDemandsProofsAtOnceAndRefusesServersOfRelease08(t *testing.T) {
+	g, claims := nodetest.New(t, nil), &api.Claims{Role: api.Role_ROLE_ORIGIN, Name: "old", Id: "old"}
+	old, join := auth.WithCaller(t.Context(), claims), &api.JoinRequest{Role: claims.Role, Address: "127.0.0.1:1"}
 	must(t, g.Registry.Log(t.Context(), func(s *registry.State) {
 		s.Directory.ProofsOnly = false
-		must(t, s.Admit(&api.Claims{Role: api.Role_ROLE_ORIGIN, Name: "old", Id: "old"}, &api.JoinRequest{Role: api.Role_ROLE_ORIGIN, Address: "127.0.0.1:1"}))
+		must(t, s.Admit(claims, join))
 	}))
-	old := auth.WithCaller(t.Context(), &api.Claims{Role: api.Role_ROLE_ORIGIN, Name: "old", Id: "old"})
-	demands := func(proves bool) bool {
-		_, err := g.Registry.Watch(old, &api.WatchRequest{Status: &api.NodeStatus{Proves: proves}})
-		must(t, err)
-		return g.Directory().GetProofsOnly()
-	}
-	for end := time.Now().Add(15 * registry.MinLease); time.Now().Before(end); time.Sleep(registry.MinLease / 4) {
-		if demands(false) {
-			t.Fatal("it demands proofs beside a server of release 0.8")
+	_, joining := g.Registry.Join(old, join)
+	_, watching := g.Registry.Watch(old, &api.WatchRequest{Status: &api.NodeStatus{Version: "0.8.0"}})
+	for _, err := range []error{joining, watching} {
+		if connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "of a release before 0.9.0") {
+			t.Errorf("a server of release 0.8 gets %v", err)
 		}
 	}
-	waittest.Until(t, "it demands proofs", func() bool { return demands(true) })
-	if _, err := g.Registry.Join(old, &api.JoinRequest{Role: api.Role_ROLE_ORIGIN, Address: "127.0.0.1:1"}); connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		t.Errorf("a server of release 0.8 that comes back gets %v", err)
+	_, err := g.Registry.Watch(old, &api.WatchRequest{Status: &api.NodeStatus{Version: "0.9.0"}})
+	if must(t, err); !g.Directory().GetProofsOnly() {
+		t.Error("servers of release 0.9 may still take tokens without a proof")
 	}
 }

@@ -92,9 +92,6 @@ func (s *Service) retire(ctx context.Context, next *State, req *api.RotateKeyReq
 		next.revoke(id)
 	}
 	next.retireOldKeys()
-	if req.Force && s.allProve() {
-		next.Directory.ProofsOnly = true
-	}
 	return nil
 }
 
@@ -151,7 +148,7 @@ func (s *Service) checkSitesKeys(ctx context.Context, newest uint32, distrusted 
 	} else if len(users) > named {
 		users = append(users[:named], fmt.Sprintf("%d more", len(users)-named))
 	}
-	remedy := "Each renews its token by itself, unless it is of release 0.8 or its log says why not; then restart it with a new one"
+	remedy := "Each renews its token by itself, unless its log says why not; then restart it with a new one"
 	if len(distrusted) > 0 {
 		remedy = "With --backups a renewed token does not count, since the thief could have renewed it: restart them with new ones"
 	}
@@ -160,9 +157,6 @@ func (s *Service) checkSitesKeys(ctx context.Context, newest uint32, distrusted 
 
 // Renew implements api.GridHandler.
 func (s *Service) Renew(ctx context.Context, _ *api.RenewRequest) (*api.IssueTokenResponse, error) {
-	if !s.Known(queue.Ruled) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("tokens are renewed only once every matchmaker is of release 0.9"))
-	}
 	claims := proto.CloneOf(auth.Caller(ctx))
 	old := claims.KeyId
 	claims.KeyId = 0

@@ -50,8 +50,6 @@ type Service struct {
 	displaced map[string]report        // the last from a process whose name another has taken
 	entered   map[string]time.Time     // when a pilot of each site last asked for a session
 	gateways  map[gatewayKey]time.Time // likewise
-
-	upgrade upgrade
 }
 
 // report is a server's last word to this member.
@@ -117,9 +115,7 @@ func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*S
 			return old, nil
 		}
 	}
-	if next.Act = act; !s.Known(queue.Ruled) {
-		next.Act = nil
-	}
+	next.Act = act
 	next.Directory.Epoch++
 	next.Directory.DenialsMac = next.denialsMAC(next.Directory)
 	cmd, err := next.Command()
@@ -137,8 +133,8 @@ func (s *Service) changeLocked(ctx context.Context, edit func(*State) error) (*S
 // Join implements api.GridHandler.
 func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, error) {
 	caller, members := auth.Caller(ctx), s.log.Status().Members
-	if !req.Proves && s.machine.State().Directory.GetProofsOnly() {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is of release 0.8 or older, and this grid takes only servers of 0.9 or later: upgrade it", caller.GetName()))
+	if !req.Proves { // it exits at this answer
+		return nil, connect.NewError(connect.CodePermissionDenied, api.TooOld("this server"))
 	}
 	for _, m := range members { // admitting the caller would revoke that member's token
 		if m.Name == caller.GetName() && m.Healthy && m.Address != req.Address && s.machine.State().NodeTokens[m.Name] != caller.GetId() {
@@ -214,18 +210,13 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 		s.displaced[name] = s.heard[name]
 	}
 	s.mu.Unlock()
-	if state.revokesAll() || state.keyUndated() || state.misjudges(name, req.Status) || state.outgrewReprieve(name, req.Status) {
+	if state.needsMending() || state.keyUndated() || state.misjudges(name, req.Status) || state.outgrewReprieve(name, req.Status) {
 		learn := func(next *State) error {
 			next.learn(name, req.Status)
 			next.endReprieve(name, req.Status)
 			return nil
 		}
 		if state, err = s.change(ctx, learn); err != nil {
-			return nil, err
-		}
-	}
-	if !state.Directory.GetProofsOnly() && s.outgrewSharedKeys(state.Directory) {
-		if state, err = s.change(ctx, func(next *State) error { next.Directory.ProofsOnly = true; return nil }); err != nil {
 			return nil, err
 		}
 	}

@@ -241,10 +241,13 @@ func (s *State) revoke(id string) {
 	}
 }
 
-// revokesAll reports whether the state has the empty id, which release 0.5 could log. mend takes it out.
-func (s *State) revokesAll() bool { return slices.Contains(s.Directory.Revoked, "") }
+// needsMending reports whether the state has the empty id, which release 0.5 could log, or lets servers of 0.9 take tokens without a proof.
+func (s *State) needsMending() bool {
+	return slices.Contains(s.Directory.Revoked, "") || !s.Directory.ProofsOnly
+}
 
 func (s *State) mend() {
+	s.Directory.ProofsOnly = true
 	s.Directory.Revoked = slices.DeleteFunc(s.Directory.Revoked, func(id string) bool { return id == "" })
 }
 

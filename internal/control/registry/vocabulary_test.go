@@ -30,7 +30,7 @@ func TestANewLeaderKnowsOnlyWhatMembersHaveSaid(t *testing.T) {
 	}
 	join()
 	expect("with an older one that has not been heard", 0)
-	for _, said := range []uint32{queue.Oldest, queue.Oldest} {
+	for _, said := range []uint32{queue.Ruled, queue.Ruled} {
 		_, err := g.Registry.Watch(auth.WithCaller(t.Context(), old), &api.WatchRequest{Status: &api.NodeStatus{Vocabulary: said}})
 		must(t, err)
 		expect("after its report", said)

@@ -9,7 +9,7 @@ import (
 )
 
 // steerToSave tells the scheduler which machines can go on from the newest save that is known of.
-// It may give up an image, since that class of machine may never be free. Pilots of release 0.8 only become fewer.
+// It may give up an image, since that class of machine may never be free.
 func (p *Past) steerToSave(u *spec.Job) {
 	for _, a := range slices.Backward(p.Own) {
 		last := a.GetUsage()
@@ -18,8 +18,6 @@ func (p *Past) steerToSave(u *spec.Job) {
 		}
 		if class, imaged := strings.CutPrefix(last.GetSaveNeeds(), api.ClassTag); imaged {
 			u.Image, u.Saves, u.Done = class, true, last.GetSavedS()
-		} else if tag := last.GetSaveNeeds(); tag == api.RuledTag && !slices.Contains(u.Needs.Tags, tag) {
-			u.Needs.Tags = append(slices.Clip(u.Needs.Tags), tag)
 		}
 		return
 	}

@@ -1,7 +1,6 @@
 package retry
 
 import (
-	"slices"
 	"testing"
 
 	"example.org/tess/api"
@@ -20,8 +19,8 @@ func TestTheNewestSaveSaysWhichMachinesCanGoOn(t *testing.T) {
 	if u := steer(saved(api.ClassTag+"a", 900), saved(api.ClassTag+"b", 60), lost); u.Image != "b" || u.Done != 60 || !u.Saves || u.Needs.Tags != nil {
 		t.Errorf("after images: %+v", u)
 	}
-	if u := steer(saved(api.RuledTag, 60), lost); u.Image != "" || !slices.Equal(u.Needs.Tags, []string{api.RuledTag}) {
-		t.Errorf("after a save that release 0.8 cannot read: %+v", u)
+	if u := steer(saved(api.RuledTag, 60), lost); u.Image != "" || u.Needs.Tags != nil {
+		t.Errorf("after a save in chunks: %+v", u)
 	}
 	if u := steer(saved(api.ClassTag+"a", 60), saved("", 90)); u.Image != "" {
 		t.Errorf("after a finished step: %+v", u)

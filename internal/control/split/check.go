@@ -78,8 +78,6 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	}
 	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
 	need(api.PacksTag, scriptTakesValues(spec))         // which tells it from a stored task of release 0.4: see queue.RulesMatter
-	need(api.RuledTag, spec.GetReuse())                 // what a pilot of release 0.8 had counted twice or mispaired would outlast it
-	need(api.RuledTag, spec.GetProgram().GetAutoSave()) // a pilot of release 0.8 would run it unsaved
 	return frozen, err
 }
 

@@ -34,6 +34,9 @@ type machine struct {
 func offerOf(ask *api.Ask, secondsLeft float64) *offer {
 	req := ask.GetRequest()
 	m, free, user := req.GetMachine(), req.GetLocal().GetFree().Vector(), OnlyUser(ask.GetPilot(), req)
+	if api.IsTooOld(m.GetVersion()) { // the leader dismisses it, once it hears of it
+		free.Cores = 0
+	}
 	if req.TimeLeftS != nil {
 		secondsLeft = min(secondsLeft, req.GetTimeLeftS())
 	}

@@ -34,7 +34,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	caller := auth.Caller(ctx)
 	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: true}
 	c.Lasting = action != queue.Control_ACTION_CANCEL
-	c.Salvages = action == queue.Control_ACTION_CANCEL && svc.Known(queue.Ruled)
+	c.Salvages = action == queue.Control_ACTION_CANCEL
 	c.LeavesMark = action == queue.Control_ACTION_REMOVE
 	c.SettlesRules = action == queue.Control_ACTION_RELEASE
 	c.Wary = action == queue.Control_ACTION_RELEASE

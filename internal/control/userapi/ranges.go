@@ -22,7 +22,6 @@ func (t *draft) planRanges() {
 	fixed := program.GetEntriesPerStep() > 0
 	t.info.CountsRanges = fixed && (spec.GetSkipFailed() > 0 || spec.GetSkipFailedPercent() > 0)
 	seeded := cmdline.Uses(program.GetCommand(), "{"+api.SeedName+"}")
-	t.info.TakesRangeSeeds = t.seedsKey == 0 && seeded
 	program.CutsStretches = (fixed || seeded) && program.GetSample() > 0
 	if program.GetCutsStretches() && !fixed && program.GetSeedsPerFile() > 0 { // each stretch takes one
 		program.SeedsPerFile = max(program.GetSeedsPerFile(), split.SampleStretches(program.GetSample()))

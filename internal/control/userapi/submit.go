@@ -155,9 +155,6 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
 		t.info.Sparse = len(t.seal.GetAbsent()) > 0
-		if t.info.GetSpec().Past08() && !svc.Known(queue.Ruled) {
-			return earlier, frontend.ErrUpgrading
-		}
 		if t.info.GetSpec().GetNeedsVerdict() && !svc.Known(queue.Mended) {
 			return earlier, frontend.ErrUpgrading
 		}

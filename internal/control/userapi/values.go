@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -84,13 +83,10 @@ func (t *draft) seed(plan *queue.Plan) error {
 	program := spec.GetProgram()
 	count := uint32(api.StepsOf(program, plan.GetArgs(), plan.GetSizes()).Count())
 	// With --entries each file has thousands of steps, of which few begin a range.
-	ranges := program.GetEntries() != "" && split.FillsSeed(spec, plan) && t.seedsKey != 0 && !t.info.GetTakesRangeSeeds()
+	ranges := program.GetEntries() != "" && split.FillsSeed(spec, plan) && !t.info.GetTakesRangeSeeds()
 	if ranges {
 		program.SeedsPerFile = cmp.Or(program.GetSeedsPerFile(), api.DefaultSeedsPerFile)
 		count = uint32(len(plan.GetSizes())) * program.GetSeedsPerFile()
-		if !slices.Contains(spec.GetNeeds().GetTags(), api.RuledTag) {
-			spec.Needs.Tags = append(spec.Needs.Tags, api.RuledTag)
-		}
 	}
 	t.info.SeedsPerJob = max(t.info.GetSeedsPerJob(), count)
 	if ranges || program.GetEntries() == "" { // or only {tess.step} has them, and the task keeps its own key
@@ -101,8 +97,5 @@ func (t *draft) seed(plan *queue.Plan) error {
 
 // seedsKey is that of a Seal, which is the same in every history of the grid.
 func (svc *Service) seedsKey() uint64 {
-	if !svc.Known(queue.Ruled) {
-		return 0
-	}
 	return queue.SeedsKey(svc.Node.Authority().Certificate)
 }

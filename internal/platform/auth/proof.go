@@ -21,9 +21,6 @@ package auth
 //
 // A server's own token is shown to servers that may be less trusted, so it counts only on a connection that was made with that
 // server's certificate (package node). A capability counts for whoever has it, for just what it names.
-//
-// Release 0.8 makes no proofs and ignores them. A grid therefore has two states. It tolerates tokens without a proof while it has a
-// server of that release, or a job from that time. Then the leader sets Directory.proofs_only, for good. A new grid starts so.
 
 import (
 	"crypto/ed25519"
@@ -153,9 +150,6 @@ func (r *keySet) proven(k *key, c *api.Claims, signed []byte) bool {
 // The relay may have narrowed the session to one user.
 func (k *Keyring) Admitted(session *api.Claims) bool {
 	r := k.ring.Load()
-	if r.tolerant {
-		return true
-	}
 	by := r.find(Relay, session.GetProof().GetKeyId())
 	sealed := func(onlyUser string) bool {
 		return hmac.Equal(session.GetProof().GetSeal(), by.signer.sealSession(session, onlyUser))

@@ -116,14 +116,11 @@ func TestARelayCanRenewAndNarrowASessionButNotMakeOne(t *testing.T) {
 	}
 }
 
-func TestTokensWithoutProofsCountOnlyDuringAnUpgrade(t *testing.T) {
+func TestTokensWithoutProofsAreRefused(t *testing.T) {
 	keys := ring(api.Role_ROLE_MATCHMAKER, 1).Grant(&api.Claims{Role: api.Role_ROLE_CACHE})
 	cache := NewKeyring(keys)
 	old := cache.Sign(Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY}) // as release 0.8 makes them
-	for _, proofsOnly := range []bool{false, true} {
-		cache.Replace(keys, proofsOnly)
-		if _, err := cache.Verify(Data, old); (err != nil) != proofsOnly {
-			t.Errorf("with proofs_only %t: %v", proofsOnly, err)
-		}
+	if _, err := cache.Verify(Data, old); err == nil {
+		t.Error("a cache has made a capability")
 	}
 }

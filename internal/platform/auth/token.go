@@ -78,9 +78,8 @@ type Keyring struct {
 
 // A keySet is the keys of one moment, newest first.
 type keySet struct {
-	keys     []*key
-	tolerant bool // of tokens without a proof
-	checked  *checked
+	keys    []*key
+	checked *checked
 }
 
 func (r *keySet) find(a Audience, id uint32) *key {
@@ -121,16 +120,16 @@ func (k *key) appendMAC(dst, data []byte) []byte {
 	return h.Sum(dst)
 }
 
-// NewKeyring returns a keyring with the keys, which come newest first. It demands proofs.
+// NewKeyring returns a keyring with the keys, which come newest first.
 func NewKeyring(keys []*api.Key) *Keyring {
 	k := &Keyring{checked: new(checked)}
-	k.Replace(keys, true)
+	k.Replace(keys)
 	return k
 }
 
-// Replace swaps in new keys, newest first, and the directory's word on proofs.
-func (k *Keyring) Replace(keys []*api.Key, proofsOnly bool) {
-	r, signers := &keySet{keys: make([]*key, len(keys)), tolerant: !proofsOnly, checked: k.checked}, map[uint32]*signer{}
+// Replace swaps in new keys, newest first.
+func (k *Keyring) Replace(keys []*api.Key) {
+	r, signers := &keySet{keys: make([]*key, len(keys)), checked: k.checked}, map[uint32]*signer{}
 	for i := range keys {
 		if r.keys[i] = (&key{Key: keys[i], public: keys[i].GetPublic()}); keys[i].GetAudience() == string(Control) {
 			signers[keys[i].GetId()] = newSigner(r.keys[i])
@@ -198,7 +197,7 @@ func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 			continue
 		}
 		newest = max(newest, key.Id)
-		if key.Id == id && hmac.Equal(sum, key.signature(signed, claims.GetLentTo())) && (a == Control || r.tolerant || r.proven(key, claims, signed)) {
+		if key.Id == id && hmac.Equal(sum, key.signature(signed, claims.GetLentTo())) && (a == Control || r.proven(key, claims, signed)) {
 			if endsWithKey(claims.GetRole()) {
 				claims.KeyId = min(cmp.Or(claims.GetKeyId(), id), id)
 			}

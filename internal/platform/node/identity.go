@@ -218,7 +218,7 @@ func (n *Node) adopt(identity *api.Identity) error {
 	if err != nil {
 		return fmt.Errorf("the identity in %s is damaged; remove that file and join again: %w", n.Dir, err)
 	}
-	n.Keys.Replace(identity.Grant.Keys, identity.Grant.Directory.GetProofsOnly())
+	n.Keys.Replace(identity.Grant.Keys)
 	certificate := tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}
 	if old := n.current.Swap(&credentials{identity, certificate, make(chan struct{})}); old != nil {
 		close(old.changed)
@@ -235,9 +235,6 @@ func (c *credentials) stale() bool {
 	return !slices.Equal(slices.Compact(ids), c.identity.Grant.Directory.KeyIds) ||
 		time.Until(c.certificate.Leaf.NotAfter) < auth.CertificateLife*2/3 || c.premature()
 }
-
-// proves reports whether the keys are from a leader that makes proofs.
-func (c *credentials) proves() bool { return len(c.identity.Grant.Keys[0].GetPublic()) > 0 }
 
 // premature reports whether the certificate is from a clock so far ahead that it is not valid yet.
 func (c *credentials) premature() bool { return time.Now().Before(c.certificate.Leaf.NotBefore) }
@@ -284,7 +281,7 @@ func (n *Node) poll(ctx context.Context) error {
 	n.saver.retry()
 	// It reports the key that it would have after a restart, so that this one is not retired.
 	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), cmp.Or(n.saver.key.Load(), newestKey(c.identity))
-	status.Version, status.TakesLent, status.Proves = api.Version(), true, c.proves()
+	status.Version, status.TakesLent, status.Proves = api.Version(), true, true
 	if n.saver.stalled() > max(n.Directory().Lease(), callTimeout) {
 		status.Problems = append(status.Problems, "a write to its disk hangs")
 	}
@@ -305,8 +302,6 @@ func (n *Node) poll(ctx context.Context) error {
 	}
 	if err == nil && resp.Directory != nil {
 		err = n.takeDirectory(ctx, c, resp.Directory)
-	} else if resp.GetProves() && !c.proves() {
-		err = n.join(ctx)
 	}
 	if err == nil {
 		n.polls.answer(number)

@@ -57,7 +57,7 @@ func (n *Node) withPeer(ctx context.Context, conn net.Conn) context.Context {
 // CheckCaller refuses a server's token in a request that another has made, unless that is a matchmaker, which could make any.
 // Its error is a Connect error.
 func (n *Node) CheckCaller(request context.Context, claims *api.Claims) error {
-	if auth.Audiences(claims.GetRole()) == nil || !n.Directory().GetProofsOnly() {
+	if auth.Audiences(claims.GetRole()) == nil {
 		return nil
 	}
 	if find, ok := request.Value(peerKey{}).(func() *x509.Certificate); ok {
@@ -70,9 +70,6 @@ func (n *Node) CheckCaller(request context.Context, claims *api.Claims) error {
 
 // CheckGranted refuses a cache's request for a file, unless the entry has a capability to read it.
 func (n *Node) CheckGranted(entry *api.File) error {
-	if !n.Directory().GetProofsOnly() {
-		return nil
-	}
 	claims, err := n.Authorize(entry.GetCapability(), auth.Data, api.Role_ROLE_CAPABILITY)
 	if err == nil && !bytes.Equal(claims.GetFileDigest(), entry.Digest()) {
 		err = errors.New("its capability is for another file")
