@@ -40,3 +40,7 @@ and bug 4418 existed only in such grids. The rule is now that a release upgrades
 Every command has at least format 5, at which a member of 0.7 stops. `past06` and `past07` stay, though nothing is held back by them: the format that a command of an old log gives the records decides what later commands count, so it must not change.
 Servers have reported their release since 0.5, so an old one is refused by that. A pilot of 0.6 or 0.7 enters exactly as one of 0.8 does. It is sent away at its first request, by a tag that it lacks, and the check names it.
 The client's one question to the grid is now a call that came with 0.8. Commands of 0.6 and 0.7 are not refused, since that would take code and they ask for nothing that is misread.
+
+## Release 0.10: only 0.9 upgrades while running
+
+The same rule was applied again. Every command has at least format 6, at which a member of 0.8 stops, and `queue.Mended` is the one gate. [The bugs that this ends](bugs/6003-6008-6609-peers-of-0.8.md) say how each role is refused.

@@ -20,10 +20,11 @@ def case():
         u.ok("get", task, "old")
         had = {int(word) for word in Path("old/0/o").read_text().split()}
 
-        for role in "matchmaker", "store", "origin", "cache", "relay", "pilot":
-            for n in g.role(role):
-                upgrade(n)
-                require(check(g)[0], "set-up", "the check fails")
+        for n in g.nodes:
+            n.kill()
+        for n in g.nodes:
+            upgrade(n)
+        require(check(g)[0], "set-up", "the check fails")
 
         def take(jobs):
             many = ("--count", jobs, "--slices", 10000, "--require", "nowhere", "--output", "o", *merge)

@@ -20,8 +20,10 @@ func TestExactUsageAddsUpTheAttemptsThatEndedInAPeriod(t *testing.T) {
 	const users, jobs, minuteMs = 3, 60, 60_000
 	g, random, zero := newGrid(t, 7), rand.New(rand.NewPCG(1, 2)), days(0, 0).FromMs
 	g.queue.nowMs.Store(zero)
+	g.queue.oldLog.Store(true)
 	tasks := g.submit(users, jobs)
-	g.runDay(0, map[uint64]float64{tasks[0]: 1}) // by the rules of release 0.8
+	g.runDay(0, map[uint64]float64{tasks[0]: 1})
+	g.queue.oldLog.Store(false)
 	must(g.Log.Propose(t.Context(), queue.Tag, queue.EncodeMended()))
 
 	ran := make([]*api.UsageRow, jobs) // one a minute

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
@@ -38,10 +39,15 @@ type grid struct {
 // datedQueue takes the time from the test.
 type datedQueue struct {
 	*queue.Queue
-	nowMs atomic.Int64
+	nowMs  atomic.Int64
+	oldLog atomic.Bool // commands are as release 0.8 logged them
 }
 
 func (q *datedQueue) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
+	if c := new(queue.Command); q.oldLog.Load() && proto.Unmarshal(cmd, c) == nil {
+		c.Version = 5
+		cmd = must(proto.Marshal(c))
+	}
 	return q.Queue.Apply(b, time.UnixMilli(q.nowMs.Load()), cmd)
 }
 

@@ -31,6 +31,7 @@ func TestAJobGoesOnlyWhereTheLeaderWouldLetIt(t *testing.T) {
 		"steady":    func(t *api.Ticket, a *api.Ask) { t.Steady, a.Request.Machine.Reclaimable = true, true },
 		"only user": func(_ *api.Ticket, a *api.Ask) { a.Pilot.OnlyUser, a.Request.User = "bob", "ann" },
 		"one user":  func(_ *api.Ticket, a *api.Ask) { a.Request.Machine.OneUser = true },
+		"too old":   func(_ *api.Ticket, a *api.Ask) { a.Request.Machine.Version = "0.8.0 (ad5bc51)" },
 		"leaving":   func(_ *api.Ticket, a *api.Ask) { a.Request.Leaving = true },
 		"draining":  func(_ *api.Ticket, a *api.Ask) { a.Pilot.Site = "draining" },
 		"host":      func(_ *api.Ticket, a *api.Ask) { a.Pilot.Site, a.Request.Machine.Host = "a-host", "WN1.example.org" },
