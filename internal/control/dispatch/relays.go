@@ -219,7 +219,7 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 				builder.Nodes, builder.Secret = nodes, s.secret()
 				builders[a.session.GetId()] = builder
 			}
-			if stop := a.response.GetStop(); len(stop) > 0 && s.cfg.Known(queue.Ruled) {
+			if stop := a.response.GetStop(); len(stop) > 0 {
 				var err error
 				if a.response.LastLogs, err = builder.LastLogs(a.to.id, stop); err != nil {
 					return err
@@ -249,9 +249,8 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 	return out, err
 }
 
-// secret is nil while a leader of release 0.8 could follow, which knows nothing of sealed saves.
 func (s *Service) secret() []byte {
-	if s.cfg.Secret == nil || !s.cfg.Known(queue.Ruled) {
+	if s.cfg.Secret == nil {
 		return nil
 	}
 	return s.cfg.Secret()
