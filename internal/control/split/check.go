@@ -77,7 +77,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		}
 	}
 	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
-	need(api.PacksTag, scriptTakesValues(spec))         // which tells it from a stored task of release 0.4: see queue.RulesMatter
+	need(api.PacksTag, scriptTakesValues(spec)) // which tells it from a stored task of release 0.4: see queue.RulesMatter
 	return frozen, err
 }
 
