@@ -3448,6 +3448,7 @@ type AliveRequest struct {
 	AgoMs        []uint32               `protobuf:"varint,3,rep,packed,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"` // when each last called
 	// The last response, if the leader has now been told of every pilot that had called when that arrived.
 	CompleteTo    *AliveResponse `protobuf:"bytes,4,opt,name=complete_to,json=completeTo,proto3" json:"complete_to,omitempty"`
+	Owes          bool           `protobuf:"varint,5,opt,name=owes,proto3" json:"owes,omitempty"` // it has yet to return to this leader some of what it saw while it heard none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3508,6 +3509,13 @@ func (x *AliveRequest) GetCompleteTo() *AliveResponse {
 		return x.CompleteTo
 	}
 	return nil
+}
+
+func (x *AliveRequest) GetOwes() bool {
+	if x != nil {
+		return x.Owes
+	}
+	return false
 }
 
 // AliveResponse is a reading of the leader's clock.
@@ -4137,13 +4145,14 @@ const file_api_pilot_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\x05reign\x12\x12\n" +
 	"\x04line\x18\x04 \x01(\rR\x04line\x12\x10\n" +
 	"\x03got\x18\x05 \x01(\x06R\x03got\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\x03R\bmaxBytes\"\xa7\x01\n" +
+	"\tmax_bytes\x18\x06 \x01(\x03R\bmaxBytes\"\xbb\x01\n" +
 	"\fAliveRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\x12\x15\n" +
 	"\x06ago_ms\x18\x03 \x03(\rR\x05agoMs\x127\n" +
 	"\vcomplete_to\x18\x04 \x01(\v2\x16.tess.v1.AliveResponseR\n" +
-	"completeTo\"D\n" +
+	"completeTo\x12\x12\n" +
+	"\x04owes\x18\x05 \x01(\bR\x04owes\"D\n" +
 	"\rAliveResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

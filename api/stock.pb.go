@@ -28,7 +28,7 @@ type ReturnResponse_Verdict int32
 const (
 	ReturnResponse_VERDICT_UNSPECIFIED ReturnResponse_Verdict = 0 // return it again later
 	ReturnResponse_VERDICT_SETTLED     ReturnResponse_Verdict = 1 // the log has all that it wants: forget it
-	ReturnResponse_VERDICT_CARRY       ReturnResponse_Verdict = 2 // take its parked output to the stores, and return it again meanwhile and then
+	ReturnResponse_VERDICT_CARRY       ReturnResponse_Verdict = 2 // take its parked output to the stores, and return it again then
 )
 
 // Enum value maps for ReturnResponse_Verdict.
@@ -451,8 +451,10 @@ func (x *Sighting) GetStuck() bool {
 }
 
 type ReturnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sightings     []*Sighting            `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sightings []*Sighting            `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"` // parked outputs come without their capabilities
+	// As in PushRequest. With it, each call also stands for all the reports that this session has returned and that are not settled.
+	RelaySession  string `protobuf:"bytes,2,opt,name=relay_session,json=relaySession,proto3" json:"relay_session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *ReturnRequest) GetSightings() []*Sighting {
 		return x.Sightings
 	}
 	return nil
+}
+
+func (x *ReturnRequest) GetRelaySession() string {
+	if x != nil {
+		return x.RelaySession
+	}
+	return ""
 }
 
 type ReturnResponse struct {
@@ -645,9 +654,10 @@ const file_api_stock_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12'\n" +
 	"\x06report\x18\x04 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12\x14\n" +
-	"\x05stuck\x18\x05 \x01(\bR\x05stuck\"@\n" +
+	"\x05stuck\x18\x05 \x01(\bR\x05stuck\"e\n" +
 	"\rReturnRequest\x12/\n" +
-	"\tsightings\x18\x01 \x03(\v2\x11.tess.v1.SightingR\tsightings\"\x99\x01\n" +
+	"\tsightings\x18\x01 \x03(\v2\x11.tess.v1.SightingR\tsightings\x12#\n" +
+	"\rrelay_session\x18\x02 \x01(\tR\frelaySession\"\x99\x01\n" +
 	"\x0eReturnResponse\x12;\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x1f.tess.v1.ReturnResponse.VerdictR\bverdicts\"J\n" +
 	"\aVerdict\x12\x17\n" +

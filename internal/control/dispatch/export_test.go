@@ -58,13 +58,16 @@ func (p poisoned) Observe(id schedule.AttemptID, u schedule.Usage) {
 	p.fleetScheduler.Observe(id, u)
 }
 
-// Expire ends a pilot's lease, if the pilot is known.
+// Expire ends a pilot's lease, if the pilot and its region have been heard of.
 func (s *Service) Expire(ctx context.Context, incarnation uint64) bool {
 	known, _ := ask(ctx, s, func(r *reconciler) bool {
-		if p := r.pilots[incarnation]; p != nil {
-			r.expire(p)
+		p := r.pilots[incarnation]
+		if p == nil || !(returns{r}).inTouch(p.region) {
+			return false
 		}
-		return r.pilots[incarnation] != nil
+		p.heard = r.now
+		r.expire(p)
+		return true
 	})
 	return known
 }

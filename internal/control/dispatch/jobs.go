@@ -38,11 +38,7 @@ type attempt struct {
 	stall      health.Stall
 	stint      hours.Stint
 
-	vouchedUntil float64 // a relay has lately seen it, so it is not given up before this
-	parked       bool    // its output is on its region's caches
-	carrier      string  // the relay that takes that to the stores
-	carriedUntil float64
-	stuckSince   float64 // when that relay first said that it gets nowhere
+	sighted
 
 	ahead atomic.Pointer[readUnit] // for its pilot's enrolment, and dropped then
 

@@ -22,7 +22,8 @@ package dispatch
 // A pilot is in one of four states:
 //
 //	heard     It has called within a lease. If its relay has fallen silent, it gets half a lease more to turn to another.
-//	          If all its region's have, it gets five leases, and one from when they return. Five is also the most that late vouches give.
+//	          If all its region's have, it gets five leases, and then all the time until the region is back (regions.go).
+//	          Five is also the most that late vouches give.
 //	hung up   Its connection broke. It gets no work, and has half a lease at most to call again.
 //	expired   Its jobs are offered to others, but nothing is logged. If it calls before another takes one, it keeps that one.
 //	forgotten It has no attempts left. If it calls, it is told to stop what it runs.
@@ -61,13 +62,25 @@ func (s *Service) Alive(ctx context.Context, req *api.AliveRequest) (*api.AliveR
 	return ask(ctx, s, func(r *reconciler) *api.AliveResponse {
 		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
 		for i, incarnation := range req.GetIncarnations() {
+			called := r.now - float64(req.GetAgoMs()[i])/1000
 			if p := r.pilots[incarnation]; p != nil && p.region == rel.region {
-				r.vouch(p, r.now-float64(req.GetAgoMs()[i])/1000)
+				r.vouch(p, called)
+			}
+			if last, doubted := r.contact[rel.region].doubted[incarnation]; doubted {
+				r.contact[rel.region].doubted[incarnation] = max(last, called)
 			}
 		}
-		if to := req.GetCompleteTo(); to.GetGeneration() == r.id {
-			rel.accounted = max(rel.accounted, to.GetNowS())
+		if req.GetOwes() && !rel.owes { // it has been alone, whether or not it has been missed
+			rel.back = r.now
+			returns{r}.expectOthers()
 		}
+		rel.owes = req.GetOwes()
+		if to := req.GetCompleteTo(); to.GetGeneration() == r.id {
+			if rel.accounted = max(rel.accounted, to.GetNowS()); !rel.owes {
+				rel.cleared = max(rel.cleared, to.GetNowS())
+			}
+		}
+		returns{r}.review(rel.region)
 		return &api.AliveResponse{Generation: r.id, NowS: r.now}
 	})
 }
@@ -139,7 +152,7 @@ func (r *reconciler) checkLeases() {
 
 func (r *reconciler) checkLease(p *pilot) {
 	switch {
-	case !p.expired && r.now >= r.deadline(p):
+	case !p.expired && r.now >= r.deadline(p) && !(returns{r}).awaits(p):
 		r.expire(p)
 	case !p.expired:
 		if p.enrolled && (p.relay.broken || p.relay.silent(r)) {
@@ -151,7 +164,7 @@ func (r *reconciler) checkLease(p *pilot) {
 		}
 	case r.now >= (returns{r}).hopeUntil(p):
 		for _, a := range p.attempts {
-			if a.logged && r.now >= a.vouchedUntil {
+			if a.logged && !r.spokenFor(a) {
 				r.abortForSilence(a)
 			}
 		}
@@ -159,6 +172,11 @@ func (r *reconciler) checkLease(p *pilot) {
 		r.orphan(p) // bindings that were on their way to the log when the lease ran out
 	}
 	p.checked = r.now
+}
+
+// spokenFor reports whether a relay has told of a, or may be about to, so that its pilot's silence is no reason to give it up.
+func (r *reconciler) spokenFor(a *attempt) bool {
+	return r.now < a.vouchedUntil || slices.ContainsFunc(a.keepers, returns{r}.keeps) || a.pilot.expired && (returns{r}).awaits(a.pilot)
 }
 
 func (r *reconciler) abortForSilence(a *attempt) {
@@ -227,7 +245,7 @@ func (r *reconciler) orphan(p *pilot) {
 }
 
 func (r *reconciler) orphanAttempt(a *attempt) {
-	if !a.logged || a.ending || r.orphans[a.id.JobID] == a || r.now < a.vouchedUntil {
+	if !a.logged || a.ending || r.orphans[a.id.JobID] == a || r.spokenFor(a) {
 		return
 	}
 	if a.rival != nil { // its job has been bound elsewhere already. If that attempt is ending, the next call finds a alone.

@@ -158,9 +158,11 @@ func (r *reconciler) reconcile(p *pilot) {
 	reply := answer{to: p, session: p.session, response: r.blank}
 	for _, a := range p.attempts {
 		switch {
-		case a.listed || !a.logged || a.ending || r.now < a.vouchedUntil:
+		case a.listed || !a.logged || a.ending || r.spokenFor(a):
 		case a.seen || a.id.Handout != 0:
-			r.abort(a, api.Cause_CAUSE_LOST, "its pilot dropped it without a report")
+			if p.asked >= a.vouchedUntil { // or the request may be older than what the relay saw
+				r.abort(a, api.Cause_CAUSE_LOST, "its pilot dropped it without a report")
+			}
 		case p.request.GetLeaving() || p.health.Troubled():
 			r.end(a, &queue.Op{Undo: wireID(a.id)})
 		default:

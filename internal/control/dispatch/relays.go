@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,33 +18,36 @@ import (
 	"example.org/tess/internal/platform/dial"
 )
 
-// contact is when a relay, or any relay of a region, was heard.
-type contact struct {
-	heard  float64
-	back   float64 // when it was last heard after a silence
-	pushed bool    // of a region: its relays have returned what they saw before this leader
-	behind float64 // of a region: by how much its leases' clock is slow, since a relay has yet to say who has called
+// hearing is when a relay, or any relay of a region, was heard.
+type hearing struct {
+	heard float64
+	back  float64 // when it was first heard, or last heard after a silence
 }
 
 // silent relies on relays' pulling again four times a lease.
-func (c *contact) silent(r *reconciler) bool { return r.now-c.heard > r.lease()/2 }
+func (c *hearing) silent(r *reconciler) bool { return r.now-c.heard > r.lease()/2 }
 
-func (c *contact) hear(r *reconciler) {
-	if c.silent(r) {
+// hear reports whether a silence has ended.
+func (c *hearing) hear(r *reconciler) (back bool) {
+	if back = c.silent(r); back {
 		c.back = r.now
 	}
 	c.heard = r.now
+	return back
 }
 
 // A relay is one run of a relay process.
 type relay struct {
-	contact
-	broken bool // the last that was seen of it was a pull's connection breaking
-	region string
+	hearing
+	broken       bool // the last that was seen of it was a pull's connection breaking
+	name, region string
 	outbox
 
 	vouches   bool    // it is of release 0.9 or later
 	accounted float64 // the leader has been told of every pilot that had called it by then
+	owes      bool    // it says that it has more of its ledger to return
+	cleared   float64 // it has said that it owes nothing, after it had read this time on the leader's clock
+	returned  float64 // when it last returned some of its ledger
 }
 
 // maxInputs ends a pull's bindings. Each input takes about a kilobyte on its way through the leader and the relay.
@@ -61,20 +65,13 @@ func (r *reconciler) relay(caller *api.Claims, session string) *relay {
 	key := caller.GetName() + "/" + session
 	rel := r.relays[key]
 	if rel == nil {
-		rel = &relay{region: caller.GetRegion(), accounted: r.now}
+		rel = &relay{hearing: hearing{back: r.now}, name: caller.GetName(), region: caller.GetRegion(), accounted: r.now, cleared: math.Inf(-1)}
 		r.relays[key] = rel
 	}
-	r.hearRegion(caller.GetRegion())
 	rel.hear(r)
 	rel.broken = false
+	returns{r}.hearRegion(rel.region)
 	return rel
-}
-
-func (r *reconciler) hearRegion(name string) {
-	if r.contact[name] == nil {
-		r.contact[name] = &contact{back: r.now}
-	}
-	r.contact[name].hear(r)
 }
 
 func (r *reconciler) sweepRelays() {
@@ -92,7 +89,6 @@ func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResp
 	calls := callsOf(req.GetAsks())
 	return ask(ctx, s, func(r *reconciler) *api.PushResponse {
 		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
-		returns{r}.pushed(auth.Caller(ctx).GetRegion())
 		for _, c := range prefetched(calls, r.fetch.calls) {
 			r.hear(rel, c)
 		}

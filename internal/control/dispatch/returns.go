@@ -8,17 +8,29 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
-	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/dial"
 )
 
-// returns takes what relays have seen while they heard no leader, and tells the scheduler which regions it has yet to hear that from.
+// returns takes what relays have seen while they heard no leader.
 type returns struct{ *reconciler }
 
 // vouchLeases is how long a relay's word keeps an attempt from being given up, and its parked output from being given to another relay.
 const vouchLeases = 2
+
+// sighted is what relays have said of an attempt.
+type sighted struct {
+	vouchedUntil float64  // one has lately seen it, so it is not given up before this
+	keepers      []*relay // that have its report
+	parked       bool     // its output is on its region's caches
+	carrier      *relay   // that takes that to the stores
+	stuckSince   float64  // when that relay first said that it gets nowhere
+}
+
+// keeps reports whether a relay still stands by the reports that it has returned. Any call of Return says so, unless the leader refuses them all.
+func (r returns) keeps(rel *relay) bool {
+	return r.now < min(rel.heard, max(rel.returned, r.contact[rel.region].refused))+vouchLeases*r.lease()
+}
 
 // Return implements api.StocksHandler.
 func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.ReturnResponse, error) {
@@ -44,11 +56,11 @@ func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.Return
 		}
 	}
 	r.post(func() {
+		rel := returns{r}.caller(auth.Caller(ctx), req.GetRelaySession())
 		returns{r}.expectOthers()
-		r.hearRegion(auth.Caller(ctx).GetRegion())
 		for i, sighting := range req.GetSightings() {
 			if verdicts[i] != api.ReturnResponse_VERDICT_SETTLED {
-				returns{r}.take(auth.Caller(ctx), sighting, len(asks[i].GetRequest().GetHeld()) > 0, &verdicts[i])
+				returns{r}.take(rel, sighting, len(asks[i].GetRequest().GetHeld()) > 0, &verdicts[i])
 			}
 		}
 		r.log(&queue.Op{}, func(logged bool) { answer <- logged })
@@ -59,8 +71,20 @@ func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.Return
 	return &api.ReturnResponse{Verdicts: verdicts}, nil
 }
 
+// caller returns the relay that is returning sightings. One of release 0.9 names no session, and so each of its calls stands only for itself.
+func (r returns) caller(claims *api.Claims, session string) (rel *relay) {
+	if session != "" {
+		rel = r.relay(claims, session)
+	} else {
+		rel = &relay{hearing: hearing{heard: r.now}, name: claims.GetName(), region: claims.GetRegion()}
+		r.hearRegion(rel.region)
+	}
+	rel.returned = r.now
+	return rel
+}
+
 // take logs what follows from a sighting, and then sets its verdict. With short, its output has yet to get its second copy.
-func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *api.ReturnResponse_Verdict) {
+func (r returns) take(rel *relay, s *api.Sighting, short bool, verdict *api.ReturnResponse_Verdict) {
 	report, id := s.GetReport(), attemptID(s.GetReport().GetId())
 	if short {
 		report.Stored, report.Parked = nil, &api.Parked{}
@@ -72,7 +96,7 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 		return nil
 	}
 	op := &queue.Op{}
-	if a := live(); a == nil && report.GetOutcome() == api.Outcome_OUTCOME_LOST && s.GetPilot().GetRegion() == relay.GetRegion() && r.doubt(s) {
+	if a := live(); a == nil && report.GetOutcome() == api.Outcome_OUTCOME_LOST && s.GetPilot().GetRegion() == rel.region && r.doubt(s) {
 		return
 	} else if a == nil {
 		op = r.adoption(s)
@@ -89,11 +113,14 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 		case a == nil || !stock.Reported(report):
 			*verdict = api.ReturnResponse_VERDICT_SETTLED
 			r.overtake(s.GetIncarnation(), report.GetId(), report.GetUsage())
-		case report.GetParked() != nil && !short && r.carries(relay.GetName(), a, s.GetStuck()):
+		case report.GetParked() != nil && !short && r.carries(rel, a, s.GetStuck()):
 			*verdict = api.ReturnResponse_VERDICT_CARRY
 		}
 		if a != nil && report.GetOutcome() != api.Outcome_OUTCOME_LOST {
-			a.vouchedUntil, a.parked = r.now+vouchLeases*r.lease(), a.parked || report.GetParked() != nil
+			a.seen, a.vouchedUntil, a.parked = true, r.now+vouchLeases*r.lease(), a.parked || report.GetParked() != nil
+			if stock.Reported(report) {
+				a.keepers = append(slices.DeleteFunc(a.keepers, func(other *relay) bool { return other.name == rel.name }), rel)
+			}
 			r.withdrawOffer(a)
 		}
 	})
@@ -101,91 +128,17 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 
 // carries reports whether a relay is to take a's parked output to the stores. One that is stuck gives way to one that is not.
 // If none can, the job runs again, unless its output would then find the stores full too.
-func (r returns) carries(relay string, a *attempt, stuck bool) bool {
-	if a.carrier != relay && r.now < a.carriedUntil && (stuck || a.stuckSince == 0) {
+func (r returns) carries(rel *relay, a *attempt, stuck bool) bool {
+	if other := a.carrier; other != nil && other.name != rel.name && r.keeps(other) && (stuck || a.stuckSince == 0) {
 		return false
 	}
-	a.carrier, a.carriedUntil, a.stuckSince = relay, r.now+vouchLeases*r.lease(), cmp.Or(a.stuckSince, r.now)
+	a.carrier, a.stuckSince = rel, cmp.Or(a.stuckSince, r.now)
 	if !stuck {
 		a.stuckSince = 0
 	} else if r.now >= a.stuckSince+orphanLeases*r.lease() && !r.health.Stores.Full {
 		r.abort(a, api.Cause_CAUSE_GRID, "no relay could take its output from the caches to the stores")
 	}
 	return true
-}
-
-// doubt reports whether it is too early to believe that a handout is lost: its relay may only have restarted, and its pilot or
-// another relay know better. Its job waits meanwhile, since it may yet commit or leave saves.
-func (r returns) doubt(s *api.Sighting) bool {
-	id := attemptID(s.GetReport().GetId())
-	if id.Handout == 0 || r.hasSpoken(s.GetPilot().GetRegion()) {
-		return false
-	}
-	if j := r.job(id.JobID); j != nil && j.Waiting && len(j.History.GetPieces()) == 0 {
-		r.backlog.sched.Withdraw(id.JobID)
-		r.backlog.doubted.add(id.JobID, s)
-	}
-	return true
-}
-
-// hasSpoken reports whether a region has been in touch for long enough that all its pilots have been heard.
-func (r returns) hasSpoken(region string) bool {
-	return r.inTouch(region) && r.now > r.contact[region].back+r.lease()
-}
-
-func (r returns) inTouch(region string) bool {
-	c := r.contact[region]
-	return c != nil && !c.silent(r.reconciler)
-}
-
-// doubts are by task and job.
-type doubts map[uint64]map[uint32][]*doubt
-
-type doubt struct {
-	*api.Sighting
-	ending bool // it is on its way to the log
-}
-
-func (all doubts) add(id schedule.JobID, s *api.Sighting) {
-	if all[id.Task] == nil {
-		all[id.Task] = map[uint32][]*doubt{}
-	}
-	all[id.Task][id.Job] = append(all[id.Task][id.Job], &doubt{Sighting: s})
-}
-
-func (r returns) settle(id schedule.JobID, d *doubt) {
-	jobs := r.backlog.doubted[id.Task]
-	if jobs[id.Job] = slices.DeleteFunc(jobs[id.Job], func(other *doubt) bool { return other == d }); len(jobs[id.Job]) > 0 {
-		return
-	}
-	if delete(jobs, id.Job); len(jobs) == 0 {
-		delete(r.backlog.doubted, id.Task)
-	}
-	r.backlog.offer(id)
-}
-
-// endDoubts logs the doubted handouts whose time is up. That changes nothing for those that have been adopted since.
-// A job does not wait for a region that has fallen silent again.
-func (r returns) endDoubts() {
-	for task, jobs := range r.backlog.doubted {
-		for job, doubted := range jobs {
-			// Of several relays' accounts of one handout the log takes the first.
-			slices.SortStableFunc(doubted, func(a, b *doubt) int {
-				u, v := a.GetReport().GetUsage(), b.GetReport().GetUsage()
-				return cmp.Compare(v.GetSavedS(), u.GetSavedS())
-			})
-			for _, d := range doubted {
-				op, region := &queue.Op{}, d.GetPilot().GetRegion()
-				if d.ending || r.inTouch(region) && !r.hasSpoken(region) {
-					continue
-				} else if r.inTouch(region) {
-					op = r.adoption(d.Sighting)
-				}
-				d.ending = true
-				r.log(op, func(bool) { r.settle(schedule.JobID{Task: task, Job: job}, d) })
-			}
-		}
-	}
 }
 
 // adoption returns what to log for an attempt that is not live. For any but a handout that is nothing.
@@ -237,43 +190,4 @@ func (r returns) adopted(a *attempt) {
 		r.disenrol(p)
 		p.fresh = true
 	}
-}
-
-// expectOthers is for a relay that has been alone. So may have been any region that this leader has yet to hear from.
-func (r returns) expectOthers() {
-	for _, region := range r.dir.GetLayout().GetRegions() {
-		if c := r.contact[region.GetName()]; c == nil || !c.pushed {
-			r.stocks.SetAway(region.GetName(), true)
-		}
-	}
-}
-
-// pushed is for a relay that passes on requests, which it does only once it has returned what it saw.
-func (r returns) pushed(region string) {
-	r.contact[region].pushed = true
-	r.stocks.SetAway(region, false)
-}
-
-func (r returns) sweep() {
-	r.endDoubts()
-	for _, region := range r.dir.GetLayout().GetRegions() {
-		switch c := r.contact[region.GetName()]; {
-		case c == nil && r.now > r.lease()/2+dial.MatchmakerSilence.Seconds(), c != nil && c.silent(r.reconciler):
-			r.stocks.SetAway(region.GetName(), true)
-		case r.hasSpoken(region.GetName()): // it may have no pilots left
-			r.pushed(region.GetName())
-		}
-	}
-}
-
-// hopeUntil is when the attempts of a pilot whose lease has run out are given up, even if nobody else has taken their jobs.
-func (r returns) hopeUntil(p *pilot) float64 {
-	longest := p.heard + api.CutLeases*r.lease()
-	if c := r.contact[p.region]; c != nil && !c.silent(r.reconciler) {
-		longest = min(longest, c.back+r.lease())
-	}
-	if p.hungUp > 0 {
-		longest = 0
-	}
-	return max(longest, p.heard+orphanLeases*r.lease(), r.graceUntil)
 }

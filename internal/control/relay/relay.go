@@ -30,10 +30,11 @@ import (
 const sessionLife = 24 * time.Hour
 
 // Line 0 to the leader is left to the few bytes that keep leases. Each of the next workLines has a push and a pull
-// under way, so that nothing waits a round trip for the one before it. The last carries what nobody waits for.
+// under way, so that nothing waits a round trip for the one before it. The next carries what nobody waits for, and the last the ledger.
 const (
-	workLines = 3
-	bulkLine  = workLines + 1
+	workLines  = 3
+	bulkLine   = workLines + 1
+	ledgerLine = bulkLine + 1
 )
 
 type relay struct {
@@ -45,7 +46,9 @@ type relay struct {
 	handed  *handouts
 
 	stocks    api.StocksClient
-	keeper    uint64 // names this run to pilots
+	returns   api.StocksClient // compresses, since sightings are much alike
+	toVouch   chan struct{}    // the leader may be waiting for its word
+	keeper    uint64           // names this run to pilots
 	began     time.Time
 	changed   chan struct{} // the ledger has changes for the disk
 	restocked chan struct{} // it has new tickets
@@ -88,7 +91,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 		heard:   time.Now(),
 		handed:  loadHandouts(n.Dir, n.Log),
 
-		stocks: api.NewStocksClient(n.Control, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil)),
+		stocks:  api.NewStocksClient(n.Control, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil)),
+		returns: api.NewStocksClient(n.Control, dial.MatchmakerURL, connect.WithSendGzip()), toVouch: make(chan struct{}, 1),
 		keeper: mathrand.Uint64() | 1, began: time.Now(), ledger: stock.Open(readLedger(n.Dir)),
 		changed: make(chan struct{}, 1), toReturn: make(chan struct{}, 1), restocked: make(chan struct{}, 1),
 		handedOut: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{Name: "tess_relay_handouts_total", Help: "Attempts started from the region's stock."}),
@@ -109,7 +113,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	onLine(bulkLine, r.pushRenewals)
 	onLine(bulkLine, r.restock)
-	onLine(bulkLine, r.returnSightings)
+	onLine(ledgerLine, r.returnSightings)
 	return n.Serve(ctx, loops...)
 }
 

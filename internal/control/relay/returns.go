@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/crossing"
 	"example.org/tess/internal/data/parcel"
@@ -21,8 +22,12 @@ import (
 	"example.org/tess/internal/platform/turn"
 )
 
-// returnsPerLease sets how often the leader is told again of outputs that are still parked.
-const returnsPerLease = 2
+const (
+	// returnsPerLease sets how often the leader hears that the relay still keeps its reports, and at most how often it is asked for their verdicts again.
+	returnsPerLease = 2
+	// Those questions share the link with the outputs that they are about, so they take one part in so many of the time at most.
+	askingShare = 10
+)
 
 // A returner tells the leader what the ledger has seen, and takes parked outputs to the stores.
 type returner struct {
@@ -36,6 +41,8 @@ type returner struct {
 	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
 	spare      sync.Map      // by api.AttemptKey: the reports, as they were, of those that are stored and not yet settled
 	headway    headway
+	asked      time.Time     // when the leader was last asked for all verdicts
+	asking     time.Duration // that this took
 	working    sync.WaitGroup
 	discarding turn.Lock
 }
@@ -49,72 +56,75 @@ func (r *relay) returnSightings(ctx context.Context) error {
 	rt.stores.Region = n.Region
 	rt.caches = checkpoint.NewClient(liveness.NewClient(toCaches), rt.stores.HTTP(), n.Region, n.Directory)
 	defer rt.working.Wait()
-	for full := time.Now(); sleep(ctx, n.Directory().Lease()/returnsPerLease, r.toReturn); {
-		r.mu.Lock()
-		owed, led := r.owed, r.led && !r.silent()
-		var due []*api.Sighting
-		if led {
-			due = r.ledger.Sightings()
+	for sleep(ctx, n.Directory().Lease()/looksPerLease, r.toReturn) {
+		for part := rt.next(); part != nil && ctx.Err() == nil; part = rt.next() {
+			rt.tell(ctx, part)
+			if part.Bytes < rt.size.Size()/2 && len(part.Sightings) < maxBatch/2 { // so that more gathers
+				sleep(ctx, min(longestPause, n.Directory().Lease()/60), nil)
+			}
 		}
-		r.mu.Unlock()
-		if !led {
-			continue
-		}
-		if owed != nil || len(due) == 0 {
-			rt.headway.Store(nil)
-		}
-		if owed != nil || time.Since(full) >= n.Directory().Lease()/returnsPerLease {
-			full = time.Now()
-		} else {
-			due = slices.DeleteFunc(due, rt.carries)
-		}
-		if err := rt.tell(ctx, due, owed != nil); err != nil {
-			signal(r.toReturn)
-		} else if owed != nil {
-			r.change(func() { r.owed = nil })
-			close(owed)
-		}
-		sleep(ctx, max(longestPause, n.Directory().Lease()/60), nil)
 	}
 	return ctx.Err()
 }
 
-func (rt *returner) carries(s *api.Sighting) bool {
-	_, ok := rt.carried.Load(s.GetReport().GetId().Key())
-	return ok && s.GetReport().GetParked() != nil
+// next returns nil unless the leader is to be called. After a time alone it is, even with nothing, so that a new one knows to wait for the other regions.
+func (rt *returner) next() *stock.Part {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if !rt.led || rt.silent() {
+		return nil
+	}
+	_, sightings := rt.ledger.Size()
+	gap := rt.node.Directory().Lease() / returnsPerLease
+	if rt.owed != nil || sightings == 0 {
+		rt.headway.Store(nil)
+	}
+	if rt.owed != nil || rt.ledger.Asking() || sightings == 0 {
+		rt.asked = time.Now()
+	} else if time.Since(rt.asked) >= max(gap, (askingShare-1)*rt.asking) {
+		rt.ledger.AskAgain()
+		rt.asked, rt.asking = time.Now(), 0
+	}
+	part := rt.ledger.NextPart(maxBatch, rt.size.Size())
+	if len(part.Sightings) == 0 && rt.owed == nil && (sightings == 0 || time.Since(rt.paid) < gap) {
+		rt.ledger.Returned(part, true)
+		return nil
+	}
+	return part
 }
 
-// tell returns sightings. After a time alone it calls even with none, so that a new leader knows to wait for the other regions'.
-func (rt *returner) tell(ctx context.Context, due []*api.Sighting, anyway bool) error {
-	for ; len(due) > 0 || anyway; anyway = false {
-		n, bytes := 0, 0
-		for ; n < min(len(due), maxBatch) && bytes < rt.size.Size(); n++ {
-			bytes += proto.Size(due[n])
+// tell returns a part of the ledger, and follows the leader's verdicts.
+func (rt *returner) tell(ctx context.Context, part *stock.Part) {
+	req, stuck := &api.ReturnRequest{RelaySession: rt.session}, rt.headway.stuck(rt.node.Directory().Lease())
+	for _, s := range part.Sightings {
+		if s.GetReport().GetParked() != nil {
+			s = proto.CloneOf(s)
+			s.Stuck, s.Report.Parked = stuck, &api.Parked{Size: s.GetReport().GetParked().GetSize()}
 		}
-		req := &api.ReturnRequest{Sightings: due[:n]}
-		if rt.headway.stuck(rt.node.Directory().Lease()) {
-			req = proto.CloneOf(req)
-			for _, s := range req.GetSightings() {
-				s.Stuck = true
-			}
-		}
-		began := time.Now()
-		resp, err := rt.stocks.Return(rt.patient(ctx), req)
-		if rt.ended(ctx, bytes, began, err); err != nil {
-			return err
-		}
-		rt.change(func() {
-			rt.paid = time.Now()
-			for i, verdict := range resp.GetVerdicts()[:min(n, len(resp.GetVerdicts()))] {
-				if verdict == api.ReturnResponse_VERDICT_SETTLED {
-					rt.settle(ctx, due[i])
-				}
-				rt.follow(ctx, due[i].GetReport(), verdict == api.ReturnResponse_VERDICT_CARRY && rt.ledger.Parked(due[i].GetReport().GetId()))
-			}
-		})
-		due = due[n:]
+		req.Sightings = append(req.Sightings, s)
 	}
-	return nil
+	began := time.Now()
+	resp, err := rt.returns.Return(rt.patient(ctx), req)
+	if rt.ended(ctx, part.Bytes, began, err); err == nil && part.Repeats > 0 {
+		rt.asking += time.Since(began) * time.Duration(part.Repeats) / time.Duration(len(part.Sightings))
+	}
+	rt.change(func() {
+		if rt.ledger.Returned(part, err == nil); err != nil {
+			return
+		}
+		for i, verdict := range resp.GetVerdicts()[:min(len(part.Sightings), len(resp.GetVerdicts()))] {
+			s := part.Sightings[i]
+			if verdict == api.ReturnResponse_VERDICT_SETTLED {
+				rt.settle(ctx, s)
+			}
+			rt.follow(ctx, s.GetReport(), verdict == api.ReturnResponse_VERDICT_CARRY && rt.ledger.Parked(s.GetReport().GetId()))
+		}
+		if rt.paid = time.Now(); rt.owed != nil && !rt.ledger.Owes() {
+			close(rt.owed)
+			rt.owed = nil
+			signal(rt.toVouch)
+		}
+	})
 }
 
 // follow starts or stops the carrying of an output.
@@ -124,12 +134,14 @@ func (rt *returner) follow(ctx context.Context, report *api.Report, carry bool) 
 	if carried && !carry {
 		stop.(context.CancelFunc)()
 	}
+	if carry {
+		rt.headway.CompareAndSwap(nil, new(time.Now()))
+	}
 	if carried || !carry {
 		return
 	}
 	wanted, cancel := context.WithCancel(ctx)
 	rt.carried.Store(key, cancel)
-	rt.headway.CompareAndSwap(nil, new(time.Now()))
 	rt.working.Go(func() {
 		defer cancel()
 		defer rt.carried.Delete(key)

@@ -46,10 +46,8 @@ func withParked(t *testing.T, id *api.AttemptID) (*returner, func(slowLeader), *
 	rt.ledger.Listed(&api.Stock{})
 	rt.ledger.Keep(0, &api.Ask{Request: &api.SyncRequest{}}, []*api.Report{{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Parked: &api.Parked{Size: 1}}})
 	return rt, func(l slowLeader) {
-		rt.stocks = l
-		if err := rt.tell(t.Context(), rt.ledger.Sightings(), false); err != nil {
-			t.Fatal(err)
-		}
+		rt.returns = l
+		rt.tell(t.Context(), rt.ledger.NextPart(maxBatch, rt.size.Size()))
 		rt.working.Wait()
 	}, discards
 }

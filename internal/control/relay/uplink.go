@@ -160,12 +160,7 @@ func (r *relay) send(ctx context.Context, b batch, s *sender) {
 	for _, p := range b.polls {
 		req.Asks = append(req.Asks, p.ask)
 	}
-	r.mu.Lock()
-	owed, paid, unsure := r.owed, r.paid, r.silent() && r.ledger.Opened()
-	r.mu.Unlock()
-	if owed != nil { // or the leader would bind jobs again that the region has run
-		sleep(ctx, r.node.Directory().Lease()/2-time.Since(paid), owed)
-	}
+	unsure := r.awaitReturn(ctx)
 	began, err := time.Now(), errNoLeader
 	if !unsure { // only a pull may find the leader again
 		_, err = r.leader.Push(r.patient(ctx), req)
@@ -182,6 +177,19 @@ func (r *relay) send(ctx context.Context, b batch, s *sender) {
 	}
 	if len(r.hangups) > 0 {
 		signal(r.wake)
+	}
+}
+
+// awaitReturn holds a push back for as long as the ledger is crossing, or the leader would give the region's pilots small tasks that they have run.
+// It reports whether the relay has been alone since.
+func (r *relay) awaitReturn(ctx context.Context) (unsure bool) {
+	for {
+		r.mu.Lock()
+		owed, patience, unsure := r.owed, r.node.Directory().Lease()/2-time.Since(r.paid), r.silent() && r.ledger.Opened()
+		r.mu.Unlock()
+		if owed == nil || patience <= 0 || !sleep(ctx, patience, owed) {
+			return unsure
+		}
 	}
 }
 
@@ -224,8 +232,11 @@ func (r *relay) deliver(resp *api.PullResponse) {
 		return
 	}
 	wasSilent := r.silent()
-	if _, sightings := r.ledger.Size(); r.owed == nil && (wasSilent && r.ledger.Opened() || sightings > 0 && resp.Generation != r.generation) {
-		r.owed, r.paid = make(chan struct{}), time.Now()
+	if _, sightings := r.ledger.Size(); wasSilent && r.ledger.Opened() || sightings > 0 && resp.Generation != r.generation {
+		r.ledger.Owe()
+		if r.paid = time.Now(); r.owed == nil {
+			r.owed = make(chan struct{})
+		}
 	}
 	if r.heard = time.Now(); r.owed != nil {
 		signal(r.toReturn)
@@ -242,6 +253,7 @@ func (r *relay) deliver(resp *api.PullResponse) {
 	}
 	if resp.Generation != r.generation || wasSilent {
 		r.generation = resp.Generation
+		signal(r.toVouch)
 		for _, p := range r.polls {
 			if r.unheard[p.incarnation()] = p.came; p.alone() {
 				r.answer(p, &api.SyncResponse{})

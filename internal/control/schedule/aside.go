@@ -25,12 +25,18 @@ type asideJob struct {
 func (ss *Stocks) SetAway(region string, away bool) {
 	g := ss.s.state
 	st := ss.of(g.Region(region))
-	if st.away == away {
+	if st.returning = false; st.away == away {
 		return
 	}
 	if st.away, st.since = away, g.Now; !away {
 		ss.restore(st)
 	}
+}
+
+// SetReturning says that a region which is away is telling what it has done. Until the next SetAway, none of its jobs is released.
+func (ss *Stocks) SetReturning(region string) {
+	st := ss.of(ss.s.state.Region(region))
+	st.returning = st.away
 }
 
 func (ss *Stocks) restore(st *stock) {
@@ -153,7 +159,7 @@ func (ss *Stocks) review() {
 		case len(st.aside) == 0 || g.Now < st.since+(graceLeases-1)*g.Config.Lease:
 		case !ss.awaited(st):
 			ss.restore(st)
-		default:
+		case !st.returning:
 			ss.releaseLate(st)
 			ss.releaseForIdle(st)
 		}

@@ -34,9 +34,10 @@ type stock struct {
 	hasRun map[uint64]bool // tasks with much software, which it then holds
 	listed bool            // so its relays can take one
 
-	away  bool
-	since float64
-	aside []*asideJob // the next to be released last; some may have gone
+	away      bool
+	returning bool // it is away, but its relays are telling what they have seen
+	since     float64
+	aside     []*asideJob // the next to be released last; some may have gone
 	// sorted is how many of them are in order, and judged when their urgency was last looked at.
 	sorted int
 	judged float64

@@ -46,6 +46,7 @@ type Ledger struct {
 	counter     *counter          // nil until a handout is asked for, and whenever tickets have come since
 	searches    int               // of the counter, so far
 	changes     []*api.LedgerEntry
+	errands     errands
 }
 
 type sighting struct {
@@ -251,6 +252,7 @@ func (l *Ledger) Keep(now float64, ask *api.Ask, reports []*api.Report) (kept []
 		if kept = append(kept, r.GetId()); old == nil || !Reported(old.GetReport()) {
 			l.apply(&api.LedgerEntry{Seen: SightingOf(ask, r)})
 			l.judge(now, l.pilot(ask), r)
+			l.errands.news = append(l.errands.news, jobOf(r.GetId()))
 		}
 	}
 	return kept
@@ -369,4 +371,5 @@ func (l *Ledger) Carried(id *api.AttemptID, stored *api.Stored) {
 		r.Outcome, r.Cause, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, api.Cause_CAUSE_GRID, "its output could not be taken from the caches to the stores"
 	}
 	l.apply(&api.LedgerEntry{Seen: carried})
+	l.errands.news = append(l.errands.news, jobOf(id))
 }
