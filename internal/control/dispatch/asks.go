@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,7 @@ type call struct {
 // callsOf takes over a relay's requests. The leader keeps each pilot's newest, so those of one site's token share the parts in which they are equal.
 func callsOf(asks []*api.Ask) []*call {
 	calls, last := make([]*call, len(asks)), map[string]*call{}
+	var compare comparer
 	for i, ask := range asks {
 		req, session, m := ask.GetRequest(), ask.GetPilot(), ask.GetRequest().GetMachine()
 		calls[i] = &call{req, session, session.GetName(), req.GetIncarnation(), req.GetSeq(), m.GetTotal().GetCores(), urgencyOf(req)}
@@ -28,15 +30,25 @@ func callsOf(asks []*api.Ask) []*call {
 			continue
 		}
 		session.Name, session.ExpiresMs = "", 0
-		if like := last[session.GetId()]; like != nil && proto.Equal(like.session, session) {
+		if like := last[session.GetId()]; like != nil && compare.equal(like.session, session) {
 			calls[i].session = like.session
-			if other := like.request.GetMachine(); slices.Equal(m.GetTags(), other.GetTags()) && proto.Equal(m.GetTotal(), other.GetTotal()) {
+			if other := like.request.GetMachine(); slices.Equal(m.GetTags(), other.GetTags()) && compare.equal(m.GetTotal(), other.GetTotal()) {
 				m.Tags, m.Total = other.GetTags(), other.GetTotal()
 			}
 		}
 		last[session.GetId()] = calls[i]
 	}
 	return calls
+}
+
+// A comparer goes by messages' encodings, which takes a fraction of the time of proto.Equal. It may miss that two are equal.
+type comparer struct{ a, b []byte }
+
+func (c *comparer) equal(a, b proto.Message) bool {
+	var errA, errB error
+	c.a, errA = proto.MarshalOptions{}.MarshalAppend(c.a[:0], a)
+	c.b, errB = proto.MarshalOptions{}.MarshalAppend(c.b[:0], b)
+	return errA == nil && errB == nil && bytes.Equal(c.a, c.b)
 }
 
 func urgencyOf(req *api.SyncRequest) urgency {

@@ -21,15 +21,20 @@ func (r *reconciler) logStays(p *pilot) {
 	}
 	for _, report := range p.request.GetReports() {
 		stay(report.GetId(), report.GetUsage().GetWallS(), report.GetUsage())
-		if objectOf(report) == api.LastLogsObject(report.GetId()) {
+		if hasLastLogs(report) {
 			r.log(&queue.Op{Stay: &queue.Stay{Id: report.GetId(), Incarnation: p.id, WallS: report.GetUsage().GetWallS(), Logs: report.GetStored()}}, nil)
 		}
 	}
 }
 
+// hasLastLogs reports whether a report is of a stopped attempt that has stored its logs.
+func hasLastLogs(report *api.Report) bool {
+	return report.GetOutcome() == api.Outcome_OUTCOME_STOPPED && report.GetStored().GetObject() == api.LastLogsObject(report.GetId())
+}
+
 // objectOf is the object that a report may name.
 func objectOf(report *api.Report) string {
-	if report.GetOutcome() == api.Outcome_OUTCOME_STOPPED && report.GetStored().GetObject() == api.LastLogsObject(report.GetId()) {
+	if hasLastLogs(report) {
 		return report.GetStored().GetObject()
 	}
 	return api.AttemptObject(report.GetId())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
@@ -16,6 +17,9 @@ type Batch struct {
 	ring   *keySet
 	holder *api.Claims
 	drafts []draft
+	// Both are used again, since a leader makes several tokens for each job.
+	bodies []byte // of the drafts
+	token  []byte // the one being finished
 }
 
 // A draft is a token that lacks its proof.
@@ -29,25 +33,26 @@ type draft struct {
 // Batch signs with the keys that are the newest now.
 func (k *Keyring) Batch() *Batch { return &Batch{ring: k.ring.Load(), holder: k.holder} }
 
-// Sign is Keyring.Sign, and sets the token by the time that Flush returns.
+// Sign is Keyring.Sign, and sets the token by the time that Flush returns. It may change the claims.
 func (b *Batch) Sign(to *string, a Audience, claims *api.Claims) {
 	b.add(to, b.ring.keys[slices.IndexFunc(b.ring.keys, func(k *key) bool { return k.Audience == string(a) })], claims)
 }
 
 func (b *Batch) add(to *string, k *key, claims *api.Claims) {
 	if b.holder != nil {
-		claims = madeFor(b.holder, claims)
+		endWith(b.holder, claims)
 	}
 	if claims.GetRole() == api.Role_ROLE_PILOT && claims.GetKeyId() == 0 { // a relay would fill it in, after the seal
-		claims = proto.CloneOf(claims)
 		claims.KeyId = k.Id
 	}
-	d := draft{to, k, claims, appendClaims(binary.BigEndian.AppendUint32(make([]byte, 0, 384), k.Id), claims)}
+	start := len(b.bodies)
+	b.bodies = appendClaims(binary.BigEndian.AppendUint32(b.bodies, k.Id), claims)
+	d := draft{to, k, claims, b.bodies[start:]}
 	switch {
 	case claims.GetRole() == api.Role_ROLE_RECEIPT:
-		d.finish(&api.Proof{Seal: k.sealReceipt(claims.GetName(), d.body)})
+		b.finish(d, &api.Proof{Seal: k.sealReceipt(claims.GetName(), d.body)})
 	case k.signer == nil || k.Audience == string(Control): // a relay that renews a session leaves its proof as it is
-		d.finish(nil)
+		b.finish(d, nil)
 	default:
 		b.drafts = append(b.drafts, d)
 	}
@@ -67,18 +72,34 @@ func (b *Batch) Flush() {
 			if claims := drafts[i].claims; claims.GetRole() == api.Role_ROLE_PILOT {
 				proof.Seal = by.sealSession(claims, claims.GetOnlyUser())
 			}
-			drafts[i].finish(proof)
+			b.finish(drafts[i], proof)
 		}
 	}
-	b.drafts = b.drafts[:0]
+	b.drafts, b.bodies = b.drafts[:0], b.bodies[:0]
 }
 
-func (d draft) finish(proof *api.Proof) {
-	signed := appendClaims(d.body, &api.Claims{Proof: proof})
-	*d.to = tokenPrefix + base64.RawURLEncoding.EncodeToString(d.key.appendMAC(signed, signed))
+func (b *Batch) finish(d draft, proof *api.Proof) {
+	t := append(b.token[:0], d.body...)
+	if proof != nil {
+		t = appendClaims(protowire.AppendVarint(protowire.AppendTag(t, proofField, protowire.BytesType), uint64(proto.Size(proof))), proof)
+	}
+	raw := d.key.appendMAC(t, t)
+	b.token = base64.RawURLEncoding.AppendEncode(append(raw, tokenPrefix...), raw)
+	*d.to = string(b.token[len(raw):])
 }
 
-func appendClaims(body []byte, claims *api.Claims) []byte {
+// proofField is the number of Claims.proof.
+const proofField = 670
+
+// proofSize is how many bytes a proof adds to a token's body.
+func proofSize(proof *api.Proof) int {
+	if proof == nil {
+		return 0
+	}
+	return protowire.SizeTag(proofField) + protowire.SizeBytes(proto.Size(proof))
+}
+
+func appendClaims(body []byte, claims proto.Message) []byte {
 	body, err := proto.MarshalOptions{}.MarshalAppend(body, claims)
 	if err != nil {
 		panic(fmt.Sprintf("auth: claims hold text that is not UTF-8: %v", err))

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"example.org/tess/api"
 )
 
@@ -17,15 +15,14 @@ func (k *Keyring) For(holder *api.Claims) *Keyring {
 	return bound
 }
 
-func madeFor(holder, capability *api.Claims) *api.Claims {
+// endWith has the capability c end with the right of its holder.
+func endWith(holder, c *api.Claims) {
 	end := holder.GetExpiresMs()
 	if holder.GetRole() == api.Role_ROLE_PILOT { // its session is renewed, and its attempts outlast that
 		end = holder.GetEndsMs()
 	}
-	c := proto.CloneOf(capability)
 	c.Id, c.Name, c.Holder, c.ExpiresMs = holder.GetId(), holder.User(), holder.GetHolder(), earliest(c.GetExpiresMs(), end)
 	c.Tenure, c.KeyId, c.Admissions = holder.GetTenure(), holder.GetKeyId(), holder.GetAdmissions()
-	return c
 }
 
 // earliest compares times of which 0 is never.
@@ -76,22 +73,28 @@ func Holders(stored *api.Stored) (stores []string) {
 
 // CheckStored returns an error unless stored is the named object and two different stores vouch for it.
 func (k *Keyring) CheckStored(stored *api.Stored, object string) error {
+	_, err := k.Receipts(stored, object)
+	return err
+}
+
+// Receipts is CheckStored, and returns what the object's first two receipts say.
+func (k *Keyring) Receipts(stored *api.Stored, object string) ([]*api.Claims, error) {
 	if stored.GetObject() != object {
-		return fmt.Errorf("the receipts are for object %q, not %q", stored.GetObject(), object)
+		return nil, fmt.Errorf("the receipts are for object %q, not %q", stored.GetObject(), object)
 	}
-	digest, first := stored.Digest(), ""
+	digest, read := stored.Digest(), make([]*api.Claims, 0, 2)
 	for _, receipt := range stored.GetReceipts() {
 		claims, err := k.Verify(Store, receipt)
 		if err != nil {
-			return fmt.Errorf("receipt for %s: %w", object, err)
+			return nil, fmt.Errorf("receipt for %s: %w", object, err)
 		}
 		if claims.Role != api.Role_ROLE_RECEIPT || !bytes.Equal(claims.StoredDigest, digest) {
-			return fmt.Errorf("a receipt is not for this content of %s", object)
+			return nil, fmt.Errorf("a receipt is not for this content of %s", object)
 		}
-		if first != "" && claims.Name != first {
-			return nil
+		if n := len(read); n > 0 && read[n-1].Name != "" && claims.Name != read[n-1].Name {
+			return append(read, claims)[:2], nil
 		}
-		first = claims.Name
+		read = append(read, claims)
 	}
-	return fmt.Errorf("%s has receipts from fewer than two stores", object)
+	return nil, fmt.Errorf("%s has receipts from fewer than two stores", object)
 }

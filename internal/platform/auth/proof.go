@@ -26,10 +26,9 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
-	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
+	"strconv"
+	"sync"
 
 	"example.org/tess/api"
 )
@@ -46,10 +45,14 @@ type signer struct {
 	control  *key
 	private  ed25519.PrivateKey
 	sessions *key
+	receipts sync.Map // of *key, by the stores whose seals have been seen
 }
 
 func newSigner(control *key) *signer {
-	return &signer{control, ed25519.NewKeyFromSeed(control.appendMAC(nil, []byte("signing key"))), &key{Key: &api.Key{Secret: control.appendMAC(nil, []byte("sessions"))}}}
+	return &signer{
+		control: control, private: ed25519.NewKeyFromSeed(control.appendMAC(nil, []byte("signing key"))),
+		sessions: &key{Key: &api.Key{Secret: control.appendMAC(nil, []byte("sessions"))}},
+	}
 }
 
 func (s *signer) public() ed25519.PublicKey { return s.private.Public().(ed25519.PublicKey) }
@@ -70,9 +73,27 @@ func (k *key) sealReceipt(store string, body []byte) []byte {
 	return mac(secret, body)[:sealSize]
 }
 
+// sealedBy reports whether a receipt has its store's seal. It keeps that store's key, which costs more to derive than to use.
+func (s *signer) sealedBy(store string, body, seal []byte) bool {
+	k, known := s.receipts.Load(store)
+	if !known {
+		k = &key{Key: &api.Key{Secret: s.receiptSecret(store)}}
+	}
+	sealed := hmac.Equal(seal, k.(*key).appendMAC(nil, body)[:sealSize])
+	if sealed && !known {
+		s.receipts.Store(store, k)
+	}
+	return sealed
+}
+
 // sessionText leaves out when a session expires, which relays put off.
 func sessionText(c *api.Claims, onlyUser string) []byte {
-	return fmt.Appendf(make([]byte, 0, 128), "session %d %q %q %q %q %q %d %d", c.GetRole(), c.GetName(), c.GetSite(), c.GetRegion(), onlyUser, c.GetId(), c.GetKeyId(), c.GetEndsMs())
+	text := strconv.AppendInt(append(make([]byte, 0, 128), "session "...), int64(c.GetRole()), 10)
+	for _, word := range [...]string{c.GetName(), c.GetSite(), c.GetRegion(), onlyUser, c.GetId()} {
+		text = strconv.AppendQuote(append(text, ' '), word)
+	}
+	text = strconv.AppendUint(append(text, ' '), uint64(c.GetKeyId()), 10)
+	return strconv.AppendInt(append(text, ' '), c.GetEndsMs(), 10)
 }
 
 func (s *signer) sealSession(c *api.Claims, onlyUser string) []byte {
@@ -128,9 +149,9 @@ func (s *signer) prove(level []digest) []*api.Proof {
 func (r *keySet) proven(k *key, c *api.Claims, signed []byte) bool {
 	proof := c.GetProof()
 	// The proof comes last. No encoding of it is shorter than this one, so no further claim can hide among its bytes.
-	body := signed[:max(0, len(signed)-proto.Size(&api.Claims{Proof: proof}))]
+	body := signed[:max(0, len(signed)-proofSize(proof))]
 	if c.GetRole() == api.Role_ROLE_RECEIPT {
-		return k.signer != nil && hmac.Equal(proof.GetSeal(), k.sealReceipt(c.GetName(), body))
+		return k.signer != nil && k.signer.sealedBy(c.GetName(), body, proof.GetSeal())
 	}
 	if c.GetRole() == api.Role_ROLE_SITE && k.Audience == string(Relay) { // it fetches only builds, which every relay has, and may wait in a site's queue for weeks
 		return true

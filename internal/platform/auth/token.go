@@ -159,7 +159,7 @@ func DeriveKeys(id uint32, master []byte) []*api.Key {
 // Only a matchmaker's has a proof, but for a store's own receipt.
 func (k *Keyring) Sign(a Audience, claims *api.Claims) (token string) {
 	b := k.Batch()
-	b.Sign(&token, a, claims)
+	b.Sign(&token, a, proto.CloneOf(claims))
 	b.Flush()
 	return token
 }
@@ -171,7 +171,7 @@ func (k *Keyring) SignOldest(a Audience, claims *api.Claims) string {
 
 func (k *Keyring) signWith(key *key, claims *api.Claims) (token string) {
 	b := k.Batch()
-	b.add(&token, key, claims)
+	b.add(&token, key, proto.CloneOf(claims))
 	b.Flush()
 	return token
 }
