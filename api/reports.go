@@ -28,7 +28,7 @@ func Clip(text string) string {
 // counted from those and their inputs are in the job's plan. A report that is too large even so becomes its job's failure.
 func (r *Report) Fit() {
 	r.Reason = Clip(r.GetReason())
-	r.GetUsage().Fit()
+	r.fitFigures()
 	detail := 0
 	for i, s := range r.GetSkipped() {
 		if detail += proto.Size(s); detail > maxSkippedDetail && i > 0 {
@@ -40,13 +40,6 @@ func (r *Report) Fit() {
 	}
 	r.Reason = fmt.Sprintf("it left out %d steps, which is more than the grid can record of one job: split the task finer", len(r.GetSkipped()))
 	r.Outcome, r.Skipped, r.Part = Outcome_OUTCOME_FAILED, nil, nil
-}
-
-// Fit clips the words in a usage, which may be nil.
-func (u *Usage) Fit() {
-	if u != nil {
-		u.Unsaved = Clip(u.GetUnsaved())
-	}
 }
 
 // AsUpload lists the attempt of a report that must wait, so that the leader does not take it for lost.

@@ -16,9 +16,7 @@ func (s *Service) vetReports(ctx context.Context, asks []*api.Ask) {
 	var requests []*api.SyncRequest
 	var claimed []*api.Stored
 	for _, a := range asks {
-		for _, h := range a.GetRequest().GetHeld() {
-			h.GetUsage().Fit()
-		}
+		a.GetRequest().Fit()
 		for _, report := range a.GetRequest().GetReports() {
 			withReceipts := report.GetStored()
 			s.vet(report)
