@@ -211,17 +211,9 @@ func (b *backlog) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 }
 
 // admitJobSites is for a job that the scheduler is reading, which may name sites of its own.
-// It leaves the work to the next turn, since the scheduler cannot hear of pilots meanwhile.
 func (b *backlog) admitJobSites(task uint64, needs *api.Needs) {
-	for _, tag := range needs.GetTags() {
-		if slices.ContainsFunc(api.TagSites(tag), func(name string) bool { return !b.sites.get(name).tags[tag][task] }) {
-			b.post(func() {
-				if b.tasks[task] != nil {
-					b.sites.admit(task, needs)
-				}
-			})
-			return
-		}
+	if slices.ContainsFunc(needs.GetTags(), api.IsSitesTag) && b.tasks[task] != nil {
+		b.sites.admit(task, needs)
 	}
 }
 

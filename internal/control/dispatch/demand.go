@@ -197,7 +197,7 @@ func (ss *sites) whyNotLent(user string, needs schedule.Needs) []string {
 	for _, s := range ss.byName {
 		for _, f := range s.factories {
 			tags := s.vouch(f.machine.Tags)
-			lacks := func(tag string) bool { return !api.IsBuildTag(tag) && !slices.Contains(tags, tag) }
+			lacks := func(tag string) bool { return !api.IsBuildTag(tag) && !api.HasTag(tags, tag) }
 			switch {
 			case !needs.Within(f.machine.Resources) || slices.ContainsFunc(needs.Tags, lacks) || f.machine.OneUser && f.machine.User != user:
 			case f.problem != "":

@@ -37,6 +37,7 @@ type reconciler struct {
 
 	attempts  map[schedule.AttemptID]*attempt
 	tracked   atomic.Int64                // how many those were after the last turn
+	turning   atomic.Uint64               // the number of the turn under way, or 0
 	orphans   map[schedule.JobID]*attempt // live in the log, but offered to other pilots
 	oversized map[*attempt]bool           // those whose outputs fitted no stores when last heard of
 	hidden    map[*attempt]hiddenSave     // that may have started without an earlier attempt's save
@@ -80,7 +81,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, contact: map[string]*contact{},
 		lapses: lapses{awaiting: map[*pilot]bool{}, givenUp: map[uint64]float64{}},
 	}
-	r.sites = &sites{generation: g, reenrol: r.reenrol, byName: map[string]*site{}}
+	r.sites = &sites{generation: g, reenrol: r.reenrol, byName: map[string]*site{}, limited: map[uint64]map[string]bool{}}
 	r.backlog = &backlog{
 		generation: g, sites: r.sites, opening: r.noteIdle, opened: r.offerOrphans, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		chained: map[uint64]bool{}, holding: map[uint64]bool{}, unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{},
@@ -144,7 +145,7 @@ func (r *reconciler) run() error {
 	r.post(r.backlog.recallUsage)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for turn := uint64(1); ; turn++ {
 		select {
 		case <-r.ctx.Done():
 			return r.ctx.Err()
@@ -156,12 +157,14 @@ func (r *reconciler) run() error {
 		r.inbox = nil
 		r.mu.Unlock()
 		began := time.Now()
+		r.turning.Store(turn)
 		err := r.Log.View(func(db pebble.Reader) error {
 			r.db = db
 			defer clear(r.views)
 			r.turn(inbox)
 			return r.broken
 		})
+		r.turning.Store(0)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ type sites struct {
 	sched    supplyScheduler
 	reenrol  func(*site) // is called when what its pilots may run has changed
 	byName   map[string]*site
+	limited  map[uint64]map[string]bool // by task: its tags that name sites
 	nextLent float64
 }
 
@@ -32,16 +33,17 @@ type site struct {
 	busy      map[string]uint32   // those of them that have an attempt, by their region
 	absent    absentees
 	draining  bool
-	downtimes []downtime                 // that are not over
-	finishing []uint64                   // the tasks whose pieces it takes all the same
-	tags      map[string]map[uint64]bool // that it has for the tasks that are limited to it
+	downtimes []downtime // that are not over
+	finishing []uint64   // the tasks whose pieces it takes all the same
+
+	claimed, vouched []string // the tags that vouch last took and gave
 }
 
 func (ss *sites) get(name string) *site {
 	if ss.byName[name] == nil {
 		ss.byName[name] = &site{
 			name: name, factories: map[string]*factory{}, silent: map[string]*factory{}, pilots: map[string]*pilot{}, namesakes: map[*pilot]bool{},
-			versions: map[string]uint32{}, busy: map[string]uint32{}, tags: map[string]map[uint64]bool{},
+			versions: map[string]uint32{}, busy: map[string]uint32{},
 		}
 		ss.byName[name].follow(ss.generation)
 	}

@@ -8,45 +8,32 @@ import (
 	"example.org/tess/api"
 )
 
-// A task that is limited to some sites needs a tag that names them. A pilot has that tag if its token is one of those sites'.
+// A task that is limited to some sites needs a tag that names them. Each pilot has the tag of its token's site alone, which meets
+// every such list (api.HasTag). So no task changes what the scheduler knows of a pilot.
 
-// admit gives a tag of a runnable task, or of one of its jobs, to its sites.
+// admit notes the sites to which a runnable task, or one of its jobs, is limited.
 func (ss *sites) admit(task uint64, needs *api.Needs) {
 	for _, tag := range needs.GetTags() {
-		for _, name := range api.TagSites(tag) {
-			s := ss.get(name)
-			if s.tags[tag] == nil {
-				s.tags[tag] = map[uint64]bool{}
-				ss.reenrol(s)
-			}
-			s.tags[tag][task] = true
+		if !api.IsSitesTag(tag) {
+			continue
 		}
+		if ss.limited[task] == nil {
+			ss.limited[task] = map[string]bool{}
+		}
+		ss.limited[task][tag] = true
 	}
 }
 
-// dismiss is for a task that has ended. Pilots keep its tags until they next enrol, which does no harm.
-func (ss *sites) dismiss(task uint64) {
-	for _, s := range ss.byName {
-		for tag, tasks := range s.tags {
-			if delete(tasks, task); len(tasks) == 0 {
-				delete(s.tags, tag)
-			}
-		}
-	}
-}
+// dismiss is for a task that has stopped or ended.
+func (ss *sites) dismiss(task uint64) { delete(ss.limited, task) }
 
-// vouch returns the tags of one of the site's machines, given those that it claims.
+// vouch returns the tags of one of the site's machines, given those that it claims. Machines that are alike share them.
 func (s *site) vouch(claimed []string) []string {
-	ofSites := func(tag string) bool { return api.TagSites(tag) != nil }
-	if len(s.tags) == 0 && !slices.ContainsFunc(claimed, ofSites) {
-		return claimed
+	if s.vouched == nil || !slices.Equal(claimed, s.claimed) {
+		s.claimed = claimed
+		s.vouched = slices.Clip(append(slices.DeleteFunc(slices.Clone(claimed), api.IsSitesTag), api.SitesTag([]string{s.name})))
 	}
-	tags := slices.DeleteFunc(slices.Clone(claimed), ofSites)
-	for tag := range s.tags {
-		tags = append(tags, tag)
-	}
-	slices.Sort(tags)
-	return tags
+	return s.vouched
 }
 
 // reenrol has the scheduler hear of a site's pilots afresh.
@@ -62,31 +49,48 @@ func (r *reconciler) reenrol(s *site) {
 
 // drain stops, or starts again, giving work to the sites that an admin has drained, removed, moved or resumed.
 func (ss *sites) drain() {
-	unfit := sync.OnceValue(ss.unfit)
+	unfit, confined := sync.OnceValue(ss.unfit), sync.OnceValue(ss.confined)
+	changed := map[*site]bool{}
+	for _, s := range ss.byName {
+		changed[s] = s.follow(ss.generation)
+	}
 	for _, name := range slices.Sorted(maps.Keys(ss.byName)) {
 		s := ss.byName[name]
-		changed, was := s.follow(ss.generation), s.finishing
-		if s.finishing = ss.stranded(s, unfit); changed || !slices.Equal(was, s.finishing) {
+		was := s.finishing
+		if s.finishing = ss.stranded(s, unfit, confined); changed[s] || !slices.Equal(was, s.finishing) {
 			ss.reenrol(s)
 		}
 	}
 }
 
 // stranded lists the tasks with jobs that have begun in pieces, and that may run only at s and other sites that are being drained.
-func (ss *sites) stranded(s *site, unfit func() map[string][]uint64) (tasks []uint64) {
+func (ss *sites) stranded(s *site, unfit, confined func() map[string][]uint64) (tasks []uint64) {
 	if !s.draining || s.region == "" {
 		return nil
 	}
 	if len(s.pilots) > 0 {
 		tasks = slices.Concat(unfit()[s.name], unfit()[anySite])
 	}
-	for tag, limited := range s.tags {
-		if !slices.ContainsFunc(api.TagSites(tag), func(name string) bool { return !ss.get(name).draining }) {
-			tasks = slices.AppendSeq(tasks, maps.Keys(limited))
-		}
-	}
+	tasks = append(tasks, confined()[s.name]...)
 	slices.Sort(tasks)
 	return slices.DeleteFunc(slices.Compact(tasks), func(task uint64) bool { return !ss.sched.HasPieces(task) })
+}
+
+// confined lists for each site the tasks that are limited to it and other sites, if all of those are being drained.
+func (ss *sites) confined() map[string][]uint64 {
+	tasks := map[string][]uint64{}
+	for task, tags := range ss.limited {
+		for tag := range tags {
+			names := api.TagSites(tag)
+			if slices.ContainsFunc(names, func(name string) bool { return !ss.get(name).draining }) {
+				continue
+			}
+			for _, name := range names {
+				tasks[name] = append(tasks[name], task)
+			}
+		}
+	}
+	return tasks
 }
 
 // anySite stands for the sites of jobs that the scheduler has yet to read.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/tess/api"
 	"example.org/tess/api/resource"
 	"example.org/tess/internal/control/schedule/spec"
 )
@@ -47,6 +48,9 @@ func (n Size) Least(m Size) Size {
 
 func tagBits(tags []string) (bits uint64) {
 	for _, tag := range tags {
+		if len(api.TagSites(tag)) > 1 { // machines with different tags meet it
+			continue
+		}
 		h := fnv.New64a()
 		_, _ = h.Write([]byte(tag)) // a hash never fails
 		bits |= 1 << (h.Sum64() % 62)
@@ -108,7 +112,7 @@ func (c *Class) Fits(sh *Shape) bool {
 // TaggedBy reports whether a shape has all the class's tags.
 func (c *Class) TaggedBy(sh *Shape) bool {
 	for _, tag := range c.Tags {
-		if !slices.Contains(sh.tags, tag) {
+		if !api.HasTag(sh.tags, tag) {
 			return false
 		}
 	}
