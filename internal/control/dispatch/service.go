@@ -95,6 +95,16 @@ func (s *Service) Attempts() int64 {
 	return 0
 }
 
+// Turn names the turn that the loop is in, by its generation and its number. It is zero between turns, and unless this member leads.
+func (s *Service) Turn() (turn [2]uint64) {
+	if r := s.current.Load(); r != nil {
+		if n := r.turning.Load(); n != 0 {
+			return [2]uint64{r.id, n}
+		}
+	}
+	return turn
+}
+
 // Lead dispatches until ctx, which must end with this member's leadership, does.
 func (s *Service) Lead(ctx context.Context) {
 	inquiry := &inquiry{}

@@ -3,6 +3,9 @@ package matchmaker
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime/pprof"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,4 +34,27 @@ func runLoops(ctx context.Context, panics *crash.Record, loops ...func(context.C
 		}
 	}
 	return errWedged
+}
+
+// longestTurn is how many seconds the dispatcher may spend on one turn. The longest sound one is a new leader's first, which takes
+// some seconds with a million pilots. Ending a leader that is only slow would set its successor the same work.
+const longestTurn = 60
+
+// awaitHang returns an error, with what the process was doing, once one turn has lasted too long. It returns nil when ctx ends.
+// Heartbeats go on meanwhile, so no other member would take over. turn is zero between turns.
+func awaitHang[T comparable](ctx context.Context, turn func() T) error {
+	var last, none T
+	for seen := 0; seen < longestTurn; seen++ { // counted, as in runLoops
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second):
+		}
+		if now := turn(); now != last || now == none {
+			last, seen = now, -1
+		}
+	}
+	var stacks strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // a Builder never fails
+	return fmt.Errorf("its dispatcher has been in one turn for %d s; please report this bug\n%s", longestTurn, &stacks)
 }

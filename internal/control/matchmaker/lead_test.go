@@ -44,3 +44,23 @@ func TestAPanicInALeadersLoopSparesTheProcess(t *testing.T) {
 		}
 	})
 }
+
+func TestATurnThatNeverEndsIsAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, c := range map[string]struct {
+			turn  func(time.Duration) time.Duration
+			hangs bool
+		}{
+			"idle":  {func(time.Duration) time.Duration { return 0 }, false},
+			"slow":  {func(since time.Duration) time.Duration { return 1 + since/(55*time.Second) }, false},
+			"stuck": {func(since time.Duration) time.Duration { return min(since, time.Minute) }, true},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			began := time.Now()
+			err := awaitHang(ctx, func() time.Duration { return c.turn(time.Since(began)) })
+			if cancel(); (err != nil) != c.hangs || c.hangs && time.Since(began) != 2*time.Minute {
+				t.Errorf("a loop that is %s, after %v: %.100v", name, time.Since(began), err)
+			}
+		}
+	})
+}

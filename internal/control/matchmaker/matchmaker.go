@@ -161,6 +161,12 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 				stores := reach{n.Directory, orStuck(tail.Stuck), storeProbe.strictly(tail.Stuck), view.storesReachedBy, nil, log.HandOver}
 				disk := room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}
 				origins := reach{n.Directory, cutOffFromOrigins, originProbe.count, view.originsReachedBy, disk.unfit, log.HandOver}
+				startAgainAfter := func(err error) {
+					if err != nil {
+						panic(n.Restart(context.WithoutCancel(ctx), err)) // the log cannot be closed under a loop that hangs
+					}
+				}
+				go func() { startAgainAfter(awaitHang(ctx, dispatcher.Turn)) }()
 				err := runLoops(ctx, view.panics,
 					tail.Lead,
 					func(ctx context.Context) { shutOutOld(ctx, log, m.queue, members.Known) },
@@ -184,9 +190,7 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 					func(ctx context.Context) { trimTombstones(ctx, n, log) },
 					dispatcher.Lead,
 				)
-				if err != nil {
-					panic(n.Restart(context.WithoutCancel(ctx), err)) // the log cannot be closed under that loop
-				}
+				startAgainAfter(err)
 			})
 			return nil
 		},
