@@ -385,7 +385,7 @@ func TestWhatFailedJobsLeaveOutIsKnownWithoutTheirVolume(t *testing.T) {
 		}
 		s.SkippedSteps = 0 // as if the task had failed
 		for percent, want := range map[float64]bool{49: false, 50: true} {
-			if got, err := Tolerates(m.db, &api.TaskSpec{SkipFailedPercent: percent}, s); got != want || err != nil {
+			if got, err := NewStatuses(m.db).Tolerates(&api.TaskSpec{SkipFailedPercent: percent}, s); got != want || err != nil {
 				t.Errorf("a merge that may skip %v%% takes it: %v, %v", percent, got, err)
 			}
 		}

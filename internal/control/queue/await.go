@@ -103,6 +103,9 @@ func (s *step) timeHolds(c *Sweep, tasks []uint64, statuses *Statuses) {
 		}
 		p := t.progress
 		w, err := statuses.Wait(id, p)
+		if unknowable(err) {
+			continue
+		}
 		s.Check(err)
 		switch {
 		case !p.holdIsDue(w, s.age, c.GetMaxWaitMs()):
@@ -117,6 +120,10 @@ func (s *step) timeHolds(c *Sweep, tasks []uint64, statuses *Statuses) {
 		}
 	}
 }
+
+// unknowable reports whether a status has failed because of what the records say, as it would on every member, and not because of a disk.
+// Such a task goes on waiting. It must stop neither the members that apply a Sweep, nor the other tasks' timers.
+func unknowable(err error) bool { return record.IsRefusal(err) || OutOfReach(err) }
 
 // holdIsDue reports whether a task that awaits others has become held, has ceased to be, or has been for too long.
 func (p *Progress) holdIsDue(w Wait, age, maxWaitMs int64) bool {
@@ -138,7 +145,9 @@ func DueHolds(r pebble.Reader, awaiting []uint64, maxWaitMs int64) (due []uint64
 			return nil, err
 		}
 		w, err := statuses.Wait(id, p)
-		if err != nil {
+		if unknowable(err) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if p.holdIsDue(w, counters.GetAge(), maxWaitMs) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -83,9 +84,9 @@ func (vs *volumes) notedSteps(job uint32) (steps uint32, noted bool, err error) 
 	return vs.counted.GetSteps()[after-1], true, nil
 }
 
-// lostSteps counts what a failed task leaves out, and reports whether that is within an allowance and leaves any result.
-// If that is its own, a job that has failed for overspending it does not come within it by losing its whole files.
-func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32, own bool) (lost uint32, within bool, err error) {
+// lostSteps counts what a failed task leaves out, and reports whether that is within its allowance and leaves any result.
+// A job that has failed for overspending it does not come within it by losing its whole files.
+func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32) (lost uint32, within bool, err error) {
 	sum := uint64(s.GetSkippedSteps())
 	if sum+uint64(s.GetFailed()) > uint64(allowance) || s.GetCommitted() == 0 {
 		return 0, false, nil
@@ -98,7 +99,7 @@ func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32, own bool) (
 		h := &History{}
 		steps, err := v.steps(job)
 		_, unread := record.Get(r, jobsKey(v.ID).U32(job), h) // one that has skipped too many stays in the state
-		if sum += uint64(steps); own && h.GetSkippedTooMany() {
+		if sum += uint64(steps); h.GetSkippedTooMany() {
 			sum += uint64(allowance)
 		}
 		return sum <= uint64(allowance), cmp.Or(err, unread)
@@ -106,22 +107,58 @@ func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32, own bool) (
 	return uint32(sum), sum <= uint64(allowance) && err == nil, err
 }
 
-// Tolerates reports whether a merge with that spec may take what a failed task has made.
-func Tolerates(r pebble.Reader, merge *api.TaskSpec, source *api.TaskStatus) (bool, error) {
+// A shortfall is what a failed task leaves out, of how much. Each figure is worked out once, however many merges ask.
+type shortfall struct {
+	ofSteps   bool // its jobs are steps of an analysis, as those of a merge are not
+	all, lost func() (uint64, error)
+}
+
+func readShortfall(r pebble.Reader, source *api.TaskStatus) (*shortfall, error) {
 	chain, err := ReadChain(r, source.GetTask())
-	if err != nil || chain[0].Info.GetMerges() != "" { // whose jobs are not steps of any analysis
-		return false, err
+	if err != nil {
+		return nil, err
 	}
-	var all uint64
+	return &shortfall{
+		ofSteps: chain[0].Info.GetMerges() == "",
+		all:     sync.OnceValues(func() (uint64, error) { return chain.steps("") }),
+		lost:    sync.OnceValues(func() (uint64, error) { return chain.steps(Failed) }),
+	}, nil
+}
+
+// steps sums those of the jobs in a state, or in any if that is empty.
+func (c Chain) steps(state string) (sum uint64, err error) {
+	err = c.Each(0, state, func(v *View, job uint32) (bool, error) {
+		steps, err := v.steps(job)
+		sum += uint64(steps)
+		return true, err
+	})
+	return sum, err
+}
+
+// Tolerates reports whether a merge with that spec may take what a failed task has made.
+func (all *Statuses) Tolerates(merge *api.TaskSpec, source *api.TaskStatus) (_ bool, err error) {
+	short := all.shortfalls[source.GetTask()]
+	if short == nil {
+		if short, err = readShortfall(all.r, source); err != nil {
+			return false, err
+		}
+		all.shortfalls[source.GetTask()] = short
+	}
+	if !short.ofSteps || source.GetCommitted() == 0 {
+		return false, nil
+	}
+	var steps uint64
 	if merge.GetSkipFailedPercent() > 0 {
-		err = chain.Each(0, "", func(v *View, job uint32) (bool, error) {
-			steps, err := v.steps(job)
-			all += uint64(steps)
-			return true, err
-		})
+		if steps, err = short.all(); err != nil {
+			return false, err
+		}
 	}
-	_, within, lostErr := lostSteps(r, source, Allowance(merge, all), false)
-	return within, cmp.Or(err, lostErr)
+	skipped, allowance := uint64(source.GetSkippedSteps()), uint64(Allowance(merge, steps))
+	if skipped+uint64(source.GetFailed()) > allowance {
+		return false, nil
+	}
+	lost, err := short.lost()
+	return err == nil && skipped+lost <= allowance, err
 }
 
 // finalFailure says why a report fails its job whatever tries are left, if it does. It makes a failure of a success

@@ -17,6 +17,7 @@ const Done = "done"
 type Statuses struct {
 	r           pebble.Reader
 	awaited     map[uint64]*standing
+	shortfalls  map[uint64]*shortfall
 	reach, left int // how many waiting tasks one question may go through, and how many more this one may
 }
 
@@ -38,7 +39,7 @@ func OwnStatus(r pebble.Reader, task uint64, first *Progress) (*api.TaskStatus, 
 }
 
 func statusesWithin(r pebble.Reader, reach int) *Statuses {
-	return &Statuses{r: r, awaited: map[uint64]*standing{}, reach: reach}
+	return &Statuses{r: r, awaited: map[uint64]*standing{}, shortfalls: map[uint64]*shortfall{}, reach: reach}
 }
 
 // Status sums up a task and its retries, given its progress.
@@ -111,7 +112,7 @@ func (all *Statuses) sumJobs(task uint64, first *Progress) (standing, error) {
 		s.State = Done
 	default:
 		s.State = Failed
-		lost, within, err := lostSteps(all.r, s.TaskStatus, maySkip, true)
+		lost, within, err := lostSteps(all.r, s.TaskStatus, maySkip)
 		if within {
 			s.State, s.SkippedSteps = Done, lost
 		}
@@ -222,5 +223,5 @@ func (all *Statuses) mergeable(task uint64, source *api.TaskStatus) (bool, error
 	if err != nil || v.Info.GetMerges() == "" {
 		return false, err
 	}
-	return Tolerates(all.r, v.Info.GetSpec(), source)
+	return all.Tolerates(v.Info.GetSpec(), source)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"example.org/tess/api"
@@ -42,7 +43,7 @@ func (s *step) submit(c *Submit) Result {
 	if err := s.checkSeeds(info.GetUser(), c.GetSeal()); err != nil {
 		return Result{Err: err}
 	}
-	if c.GetSeal() != nil && len(s.overtaken(info, c.GetSeal())) != int(info.GetTakesOver()) {
+	if c.GetSeal() != nil && count(s.overtaken(info, c.GetSeal())) != int(info.GetTakesOver()) {
 		return Result{Err: record.Refuse(record.ErrFull, "some jobs of task %d have just ended", info.GetRetryOf())}
 	}
 	if id == 0 {
@@ -249,30 +250,43 @@ func (s *step) arrange(t *task, seal *Seal) {
 	s.touch(t)
 }
 
-type openJob struct {
-	task *task
-	job  uint32
-}
-
-// overtaken lists the jobs that a retry would take from the tasks before it, where they have not ended.
-func (s *step) overtaken(info *Info, seal *Seal) (jobs []openJob) {
-	if info.GetTakesOver() == 0 {
-		return nil
-	}
-	for _, id := range append([]uint64{info.GetRetryOf()}, s.progressOf(info.GetRetryOf()).GetRetries()...) {
-		for job := range info.GetSpan() {
-			if t, at := s.find(id, job); !at.ended() && !Bits(seal.GetAbsent()).has(job) {
-				jobs = append(jobs, openJob{t, job})
+// overtaken yields the jobs that a retry would take from the tasks before it, where they have not ended.
+// Those tasks are the ones of now, and their jobs are read as they are yielded. Each is gone through as far as it has jobs.
+func (s *step) overtaken(info *Info, seal *Seal) iter.Seq[jobOf] {
+	var chain []*task
+	if original := info.GetRetryOf(); info.GetTakesOver() > 0 {
+		for _, id := range append([]uint64{original}, s.progressOf(original).GetRetries()...) {
+			if t := s.open[id]; t != nil {
+				chain = append(chain, t)
 			}
 		}
 	}
-	return jobs
+	unused := Bits(seal.GetAbsent())
+	return func(yield func(jobOf) bool) {
+		for _, t := range chain {
+			for job, st := range t.states.all() {
+				if job >= info.GetSpan() {
+					break
+				}
+				if !st.phase().ended() && !unused.has(job) && !yield(jobOf{t, job}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func count[T any](items iter.Seq[T]) (n int) {
+	for range items {
+		n++
+	}
+	return n
 }
 
 // takeOver cancels jobs where they were, so that each can commit only in the retry t.
-func (s *step) takeOver(t *task, seal *Seal, jobs []openJob) {
+func (s *step) takeOver(t *task, seal *Seal, jobs iter.Seq[jobOf]) {
 	cancel := &Control{Action: Control_ACTION_CANCEL, By: fmt.Sprint("retry ", t.ID)}
-	for _, old := range jobs {
+	for old := range jobs {
 		hold := old.task.progress.GetHold()
 		if seal.GetKeepsJobHolds() && !ByHand(hold) {
 			hold = ""
