@@ -20,7 +20,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/cores"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
@@ -54,12 +53,11 @@ const (
 )
 
 type admission struct {
-	work     *semaphore.Weighted
-	huge     *semaphore.Weighted
-	large    *semaphore.Weighted
-	listing  *semaphore.Weighted // as large, for long listings, which go at an archive's pace
-	browsing *semaphore.Weighted
-	acting   *semaphore.Weighted
+	work    *semaphore.Weighted
+	huge    *semaphore.Weighted
+	large   *semaphore.Weighted
+	listing *semaphore.Weighted // as large, for long listings, which go at an archive's pace
+	acting  *semaphore.Weighted
 
 	mu      sync.Mutex
 	bodies  int64
@@ -87,7 +85,7 @@ func newApplicant(name string) *applicant {
 func newAdmission() *admission {
 	return &admission{
 		work: semaphore.NewWeighted(workBudget), huge: semaphore.NewWeighted(1), large: semaphore.NewWeighted(largeAtOnce), listing: semaphore.NewWeighted(largeAtOnce),
-		acting: semaphore.NewWeighted(longActions), browsing: semaphore.NewWeighted(int64(max(cores.Most()/4, 2))), reading: map[*body]bool{}, users: map[string]*applicant{},
+		acting: semaphore.NewWeighted(longActions), reading: map[*body]bool{}, users: map[string]*applicant{},
 	}
 }
 

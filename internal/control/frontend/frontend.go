@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"syscall"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/cores"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 )
@@ -54,7 +56,7 @@ type Config struct {
 type Server struct {
 	Config
 	admission *admission
-	browsers  userLines
+	listings  *sharedTurns
 	versions  userLines // by name, which has one owner
 	copies    copyTurns
 	fences    sync.Map // by fenceKey
@@ -63,7 +65,7 @@ type Server struct {
 
 // New returns a server.
 func New(cfg Config) *Server {
-	return &Server{Config: cfg, admission: newAdmission(), statfs: liveness.Statfs(cfg.Node.Dir, DiskPatience)}
+	return &Server{Config: cfg, admission: newAdmission(), listings: newSharedTurns(max(cores.Most()/4, 2)), statfs: liveness.Statfs(cfg.Node.Dir, DiskPatience)}
 }
 
 // Options are those of every handler that users call.
@@ -115,7 +117,7 @@ func (svc *Server) wire(err error) *connect.Error {
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
-// Read calls fn with a snapshot that has every acknowledged change.
+// Read calls fn with a snapshot that has every acknowledged change. Reading that fails once ctx has ended.
 func Read[T any](ctx context.Context, svc *Server, fn func(pebble.Reader) (T, error)) (result T, err error) {
 	if err := svc.Log.Barrier(ctx); err != nil {
 		return result, err
@@ -125,10 +127,30 @@ func Read[T any](ctx context.Context, svc *Server, fn func(pebble.Reader) (T, er
 		view = told.View
 	}
 	err = view(func(r pebble.Reader) (err error) {
-		result, err = fn(svc.Jobs.Beside(ctx, r))
+		result, err = fn(svc.Jobs.Beside(ctx, heeding{r, ctx}))
 		return err
 	})
 	return result, err
+}
+
+// heeding ends the work of a caller who has gone.
+type heeding struct {
+	pebble.Reader
+	ctx context.Context
+}
+
+func (h heeding) Get(key []byte) ([]byte, io.Closer, error) {
+	if err := h.ctx.Err(); err != nil {
+		return nil, nil, err
+	}
+	return h.Reader.Get(key)
+}
+
+func (h heeding) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
+	if err := h.ctx.Err(); err != nil {
+		return nil, err
+	}
+	return h.Reader.NewIter(o)
 }
 
 // View is the log's, with the archived jobs too. It may wait for the stores until ctx ends.
@@ -139,14 +161,14 @@ func (svc *Server) View(ctx context.Context, fn func(pebble.Reader) error) error
 // Glance is View with the short patience of archive.Archive.Glance.
 func (svc *Server) Glance(fn func(pebble.Reader) error) error { return svc.Jobs.Glance(svc.Log, fn) }
 
-// Browse is read for a listing that may be long. Those take turns, so that most cores are left for matching.
+// Browse is Read for a listing that may be long. Those take turns, so that most cores are left for matching.
 func Browse[T any](ctx context.Context, svc *Server, fn func(pebble.Reader) (T, error)) (T, error) {
 	return Read(ctx, svc, func(r pebble.Reader) (result T, err error) {
-		if err := svc.browsers.acquire(ctx, auth.Caller(ctx).GetName(), svc.admission.browsing); err != nil {
-			return result, err
-		}
-		defer svc.admission.browsing.Release(1)
-		return fn(r)
+		err = svc.listings.do(ctx, auth.Caller(ctx).GetName(), func() (err error) {
+			result, err = fn(r)
+			return err
+		})
+		return result, err
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 type userLines struct {
 	mu    sync.Mutex
 	lines map[string]*userLine
+	more  int // than one, that may be at the head of a line together
 }
 
 type userLine struct {
@@ -42,7 +43,7 @@ func (u *userLines) count(user string, more int) *userLine {
 	}
 	line := u.lines[user]
 	if line == nil {
-		line = &userLine{head: semaphore.NewWeighted(1)}
+		line = &userLine{head: semaphore.NewWeighted(int64(1 + u.more))}
 		u.lines[user] = line
 	}
 	line.waiting += more
@@ -50,4 +51,24 @@ func (u *userLines) count(user string, more int) *userLine {
 		delete(u.lines, user)
 	}
 	return line
+}
+
+// sharedTurns bounds how much work of a kind runs at once. One turn is beyond any single user, so nobody can keep the others waiting alone.
+type sharedTurns struct {
+	all              *semaphore.Weighted
+	holding, waiting userLines
+}
+
+func newSharedTurns(perUser int) *sharedTurns {
+	return &sharedTurns{all: semaphore.NewWeighted(int64(perUser + 1)), holding: userLines{more: perUser - 1}}
+}
+
+func (s *sharedTurns) do(ctx context.Context, user string, work func() error) error {
+	return s.holding.inTurn(ctx, user, func() error {
+		if err := s.waiting.acquire(ctx, user, s.all); err != nil {
+			return err
+		}
+		defer s.all.Release(1)
+		return work()
+	})
 }
