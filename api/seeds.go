@@ -41,8 +41,11 @@ func (s *Seeds) Of(i int) uint64 {
 func shuffle(base, key, n uint64) uint64 {
 	left, right := n/base%base, n%base
 	for round := range uint64(4) {
-		text, _ := binary.Append(nil, binary.LittleEndian, []uint64{key, n / base / base, round, right})
-		sum := sha256.Sum256(text)
+		var text [32]byte
+		for i, word := range [...]uint64{key, n / base / base, round, right} {
+			binary.LittleEndian.PutUint64(text[8*i:], word)
+		}
+		sum := sha256.Sum256(text[:])
 		left, right = right, (left+binary.LittleEndian.Uint64(sum[:])%base)%base
 	}
 	return left*base + right

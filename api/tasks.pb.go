@@ -2315,6 +2315,7 @@ type Job struct {
 	InputSizes    []int64                `protobuf:"varint,151,rep,packed,name=input_sizes,json=inputSizes,proto3" json:"input_sizes,omitempty"`                                     // with_pieces
 	CountsIn      uint64                 `protobuf:"varint,152,opt,name=counts_in,json=countsIn,proto3" json:"counts_in,omitempty"`                                                  // with_pieces: the task or retry that has the job now
 	Seeds         []uint32               `protobuf:"varint,930,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`                                                                 // with inputs listed: each step's {seed}. With entries, those set aside for each input's ranges in turn.
+	MoreSeeds     uint64                 `protobuf:"varint,6506,opt,name=more_seeds,json=moreSeeds,proto3" json:"more_seeds,omitempty"`                                              // that it has beyond the million that are listed at most
 	Needs         *Needs                 `protobuf:"bytes,544,opt,name=needs,proto3" json:"needs,omitempty"`                                                                         // this and the next two with_needs
 	Steps         uint32                 `protobuf:"varint,545,opt,name=steps,proto3" json:"steps,omitempty"`
 	InputFiles    []*File                `protobuf:"bytes,546,rep,name=input_files,json=inputFiles,proto3" json:"input_files,omitempty"` // only their ids, sizes and origins
@@ -2463,6 +2464,13 @@ func (x *Job) GetSeeds() []uint32 {
 		return x.Seeds
 	}
 	return nil
+}
+
+func (x *Job) GetMoreSeeds() uint64 {
+	if x != nil {
+		return x.MoreSeeds
+	}
+	return 0
 }
 
 func (x *Job) GetNeeds() *Needs {
@@ -6058,7 +6066,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x15SaveCapabilitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\x87\x06\n" +
+	"\x05_next\"\xa7\x06\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -6077,7 +6085,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\vinput_sizes\x18\x97\x01 \x03(\x03R\n" +
 	"inputSizes\x12\x1c\n" +
 	"\tcounts_in\x18\x98\x01 \x01(\x04R\bcountsIn\x12\x15\n" +
-	"\x05seeds\x18\xa2\a \x03(\rR\x05seeds\x12%\n" +
+	"\x05seeds\x18\xa2\a \x03(\rR\x05seeds\x12\x1e\n" +
+	"\n" +
+	"more_seeds\x18\xea2 \x01(\x04R\tmoreSeeds\x12%\n" +
 	"\x05needs\x18\xa0\x04 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x12\x15\n" +
 	"\x05steps\x18\xa1\x04 \x01(\rR\x05steps\x12/\n" +
 	"\vinput_files\x18\xa2\x04 \x03(\v2\r.tess.v1.FileR\n" +

@@ -191,6 +191,9 @@ func describeJob(out *table, t target, job client.Job) {
 		out.row("Input", input)
 	}
 	out.pair("Seeds", strings.Trim(fmt.Sprint(job.GetSeeds()), "[]"))
+	if more := job.GetMoreSeeds(); more > 0 {
+		out.row("More seeds", more)
+	}
 	describeReused(out, job.Job)
 	for _, skipped := range job.GetSkipped() {
 		out.row("Left out", skipped.Describe())

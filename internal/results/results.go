@@ -61,18 +61,19 @@ type ManifestLineage struct {
 
 // Job says what one job covers.
 type Job struct {
-	Job     uint32            `json:"job"`
-	State   string            `json:"state"`
-	Reason  string            `json:"reason,omitempty"`
-	Dataset string            `json:"dataset,omitempty"`
-	Labels  map[string]string `json:"labels,omitempty"`
-	Meta    map[string]string `json:"meta,omitempty"`
-	Inputs  []string          `json:"inputs"`
-	Seeds   []uint32          `json:"seeds,omitempty"`   // as in api.Job
-	MadeBy  uint64            `json:"made_by,omitempty"` // the task or retry whose Code made its files
-	Sent    string            `json:"sent,omitempty"`    // as in that Code
-	Files   []File            `json:"files,omitempty"`
-	Cut     []string          `json:"cut,omitempty"` // the logs among them whose middle was not kept
+	Job       uint32            `json:"job"`
+	State     string            `json:"state"`
+	Reason    string            `json:"reason,omitempty"`
+	Dataset   string            `json:"dataset,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	Meta      map[string]string `json:"meta,omitempty"`
+	Inputs    []string          `json:"inputs"`
+	Seeds     []uint32          `json:"seeds,omitempty"`   // as in api.Job
+	MadeBy    uint64            `json:"made_by,omitempty"` // the task or retry whose Code made its files
+	Sent      string            `json:"sent,omitempty"`    // as in that Code
+	Files     []File            `json:"files,omitempty"`
+	MoreSeeds uint64            `json:"more_seeds,omitempty"` // as in api.Job
+	Cut       []string          `json:"cut,omitempty"`        // the logs among them whose middle was not kept
 	// Resumed are the logs among them of a program that was started again from a save made on --save-signal. Each is one run's.
 	Resumed []string `json:"resumed,omitempty"`
 	// Untraced says that some of its work was done without tracing, so a brief fault or a stray signal may have gone unseen.
@@ -105,7 +106,7 @@ func Attempt(job *api.Job) *api.Attempt {
 func Describe(job *api.Job, lineage *api.Lineage, files []File, cut []string) Job {
 	entry := Job{
 		Job: job.GetJob(), State: job.GetState(), Reason: job.GetReason(), Dataset: job.GetDataset(),
-		Labels: job.GetLabels(), Meta: job.GetMeta(), Inputs: append([]string{}, job.GetInputs()...), Seeds: job.GetSeeds(), Files: files, Cut: cut,
+		Labels: job.GetLabels(), Meta: job.GetMeta(), Inputs: append([]string{}, job.GetInputs()...), Seeds: job.GetSeeds(), MoreSeeds: job.GetMoreSeeds(), Files: files, Cut: cut,
 	}
 	if job.GetRemoved() {
 		entry.Reason = "its outputs have been removed"

@@ -168,8 +168,10 @@ func (r *reconciler) reconcile(p *pilot) {
 		default:
 			reply.bind = append(reply.bind, a.id)
 			reply.askToGiveWay(a, r.sched)
-			reply.life = r.sched.Life(a.id)
-			if r.sched.KeepsBlocks(a.id) {
+			if a.task.AutoSave {
+				reply.life = r.sched.Life(a.id)
+			}
+			if a.task.Stream && r.sched.KeepsBlocks(a.id) {
 				reply.keep = append(reply.keep, a.id)
 			}
 			r.backlog.askForLesson(&reply, a.id)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,7 +12,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 )
@@ -102,36 +100,6 @@ func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResp
 	})
 }
 
-// maxPartField bounds the name of a part's region, and its hash.
-const maxPartField = 256
-
-// freeListBytes of an output's manifest count against no quota, so that a job with a few files is charged just their size.
-const freeListBytes = 4 << 10
-
-// vet makes a report fit for the log: small, and naming an object only if two stores vouch for it.
-func (s *Service) vet(report *api.Report) {
-	report.Fit()
-	if part := report.GetPart(); len(part.GetHash()) > maxPartField || len(part.GetRegion()) > maxPartField {
-		report.Part = nil
-	}
-	report.LostParts = report.GetLostParts()[:min(len(report.GetLostParts()), 2*api.MaxPieces)]
-	var stored *api.Stored
-	if claimed := report.GetStored(); claimed != nil {
-		if err := s.cfg.Node.Keys.CheckStored(claimed, objectOf(report)); err == nil {
-			stored = &api.Stored{Object: claimed.GetObject(), ManifestHash: claimed.GetManifestHash(), Size: claimed.GetSize()}
-			if listed := auth.ListBytes(claimed) - freeListBytes; listed > 0 {
-				stored.ListBytes = listed
-			}
-			if regions := placement.Regions(s.cfg.Node.Directory(), auth.Holders(claimed)...); len(regions) > 0 {
-				stored.Regions = regions
-			}
-		} else if queue.Finished(report.GetOutcome()) {
-			report.Outcome, report.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "its output is not proven to be stored: "+err.Error()
-		}
-	}
-	report.Stored, report.Parked = stored, nil
-}
-
 // Pull implements api.DispatchHandler.
 func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResponse, error) {
 	r, err := s.leading()
@@ -158,14 +126,19 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 		return nil, err
 	}
 	resp.Serial = call.serial
-	if resp.Answers, err = s.reveal(answers, room(req.GetMaxBytes())); err != nil {
+	if len(answers) == 0 {
+		return resp, nil
+	}
+	kept := make(chan bool, 1)
+	keep := func() { go func() { kept <- s.cfg.Kept == nil || s.keptSoon(ctx) }() }
+	if resp.Answers, err = s.reveal(answers, room(req.GetMaxBytes()), keep); err != nil {
 		return nil, unavailable(err)
 	}
 	if n := len(resp.GetAnswers()); n < len(answers) {
 		r.post(func() { rel.putBack(call, n) })
 	}
 	// Or a restore could give an attempt's number twice. The pull itself succeeds, so pilots keep their leases while the stores are away, and ask again.
-	if len(resp.GetAnswers()) > 0 && s.cfg.Kept != nil && !s.keptSoon(ctx) {
+	if !<-kept {
 		for _, a := range resp.GetAnswers() { // or each would wait out its poll, however soon the stores are back
 			a.Response = new(api.SyncResponse)
 		}
@@ -195,13 +168,12 @@ func (s *Service) keptSoon(ctx context.Context) bool {
 }
 
 // reveal completes the first answers, or all, with their bindings. A pilot that gets only some of its own gets the rest when it asks again.
-func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err error) {
-	if len(answers) == 0 {
-		return nil, nil
-	}
+// It calls settled as soon as it has all of the log that the answers will reflect, so that the stores can confirm that meanwhile.
+func (s *Service) reveal(answers []*answer, room int, settled func()) (out []*api.Answer, err error) {
 	err = s.cfg.Jobs.Glance(s.cfg.Log, func(db pebble.Reader) error {
+		keys, directory, nodes, secret := s.cfg.Node.Keys.For(nil), s.cfg.Node.Directory(), s.cfg.Nodes(), s.secret()
+		settled()                                 // nothing below may read the log but through db
 		builders := map[string]*binding.Builder{} // by site token, with which the capabilities end
-		nodes := sync.OnceValue(s.cfg.Nodes)
 		inputs, bytes := 0, 0
 		full := func() bool { return inputs >= maxInputs || bytes >= room }
 		for _, a := range answers {
@@ -211,8 +183,8 @@ func (s *Service) reveal(answers []*answer, room int) (out []*api.Answer, err er
 			bytes += proto.Size(a.response)
 			builder := builders[a.session.GetId()]
 			if builder == nil && len(a.bind)+len(a.response.GetStop()) > 0 {
-				builder = binding.NewBuilder(db, s.cfg.Node.Keys.For(a.session), s.cfg.Node.Directory())
-				builder.Nodes, builder.Secret = nodes, s.secret()
+				builder = binding.NewBuilder(db, keys.For(a.session), directory)
+				builder.Nodes, builder.Secret = func() []*api.NodeState { return nodes }, secret
 				builders[a.session.GetId()] = builder
 			}
 			if stop := a.response.GetStop(); len(stop) > 0 {

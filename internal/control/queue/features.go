@@ -35,6 +35,7 @@ func (q *Queue) Needed() uint32 {
 // past09 reports whether release 0.9 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past09() bool {
 	return c.GetVersion() == formatPast09 || c.rereads() ||
+		c.GetSubmit().GetInfo().GetSteps() != 0 || c.GetStart().GetInfo().GetSteps() != 0 ||
 		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetCause() == api.Cause_CAUSE_BARRED }) ||
 		c.GetJudge() != nil || c.GetSubmit().GetInfo().GetSpec().GetNeedsVerdict()
 }

@@ -106,3 +106,34 @@ func BenchmarkRetryAfterOthers(b *testing.B) {
 		})
 	}
 }
+
+func TestAMergeTakesItsSourcesStepsFromTheLog(t *testing.T) {
+	m := newMember(t)
+	scans := func(steps uint64) int {
+		info := newInfo("ada", 1000)
+		info.Steps = steps
+		merge := m.submitMerge(m.failAllButOne(info), 10)
+		r := &scanCounter{Reader: m.db}
+		due, err := DueHolds(r, []uint64{merge}, 0)
+		if m.check(err); len(due) != 1 {
+			t.Errorf("with %d steps in the log, the merge is not held", steps)
+		}
+		return r.scans
+	}
+	if counted, logged := scans(0), scans(1000); counted == 0 || logged > 0 {
+		t.Errorf("it takes %d scans if the steps are logged, and %d if not", logged, counted)
+	}
+}
+
+func TestAListingOfSeedsIsBounded(t *testing.T) {
+	for files, want := range map[int][2]int{3: {30_000, 0}, 100: {mostListedSeeds, 0}, 10_000: {mostListedSeeds, 99 * mostListedSeeds}} {
+		info := newInfo("ada", 1)
+		info.Seeds, info.Spec.Program.SeedsPerFile = &api.Seeds{Key: 1}, 10_000
+		job := NewJob(info, &Plan{Files: make([]uint64, files)}, nil)
+		job.Task = &Header{Info: info}
+		list, more := job.SeedList()
+		if last := len(list) - 1; [2]int{len(list), int(more)} != want || uint64(list[last]) != info.SeedsOf(0).Of(last) {
+			t.Errorf("of %d files, %d seeds are listed and %d counted", files, len(list), more)
+		}
+	}
+}

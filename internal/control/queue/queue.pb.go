@@ -3099,6 +3099,7 @@ type Info struct {
 	TakesRangeSeeds bool                   `protobuf:"varint,571,opt,name=takes_range_seeds,json=takesRangeSeeds,proto3" json:"takes_range_seeds,omitempty"` // its seeds come from Counters.range_seeds
 	Sparse          bool                   `protobuf:"varint,360,opt,name=sparse,proto3" json:"sparse,omitempty"`                                            // of a retry: a page of states that is not stored has no jobs
 	StartFailure    string                 `protobuf:"bytes,305,opt,name=start_failure,json=startFailure,proto3" json:"start_failure,omitempty"`             // why its jobs failed without starting
+	Steps           uint64                 `protobuf:"varint,620,opt,name=steps,proto3" json:"steps,omitempty"`                                              // the sum of CountSteps over its jobs; 0 if it is unplanned, or was planned by release 0.9 or before
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3460,6 +3461,13 @@ func (x *Info) GetStartFailure() string {
 		return x.StartFailure
 	}
 	return ""
+}
+
+func (x *Info) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
 }
 
 // Common is files that every step of a task gets.
@@ -6449,7 +6457,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xff\v\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\f\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -6503,7 +6511,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\rcounts_ranges\x18\xba\x04 \x01(\bR\fcountsRanges\x12+\n" +
 	"\x11takes_range_seeds\x18\xbb\x04 \x01(\bR\x0ftakesRangeSeeds\x12\x17\n" +
 	"\x06sparse\x18\xe8\x02 \x01(\bR\x06sparse\x12$\n" +
-	"\rstart_failure\x18\xb1\x02 \x01(\tR\fstartFailure\x1aA\n" +
+	"\rstart_failure\x18\xb1\x02 \x01(\tR\fstartFailure\x12\x15\n" +
+	"\x05steps\x18\xec\x04 \x01(\x04R\x05steps\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"H\n" +

@@ -161,20 +161,23 @@ func (i *Info) SeedsOf(job uint32) *api.Seeds {
 	return &api.Seeds{Key: i.GetSeeds().GetKey(), UserKey: i.GetSeeds().GetUserKey(), First: i.GetSeeds().GetFirst() + uint64(job)*uint64(i.GetSeedsPerJob())}
 }
 
-// SeedList returns the seeds that a job has been given, as api.Job lists them.
-func (j *Job) SeedList() (list []uint32) {
+// mostListedSeeds bounds the time and memory that listing one job takes. The limits allow a job a hundred times as many.
+const mostListedSeeds = 1_000_000
+
+// SeedList returns the first seeds that a job has been given, as api.Job lists them, and counts the others.
+func (j *Job) SeedList() (list []uint32, more uint64) {
 	seeds, program := j.Task.Info.SeedsOf(j.Number), j.Task.Info.GetSpec().GetProgram()
 	count, stride := j.Steps.Count(), 1
 	switch each := int(program.GetSeedsPerFile()); {
 	case seeds == nil || j.Task.Info.GetTakesRangeSeeds(): // which are 10,000 for each file
-		return nil
+		return nil, 0
 	case each > 0:
 		count = len(j.Files) * each
 	case program.GetEntries() != "": // only {tess.step} has them, and tells that of its file
 		count, stride = len(j.Files), api.EntrySteps
 	}
-	for i := range count {
+	for i := range min(count, mostListedSeeds) {
 		list = append(list, uint32(seeds.Of(i*stride)))
 	}
-	return list
+	return list, uint64(count - len(list))
 }

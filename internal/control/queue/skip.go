@@ -120,9 +120,19 @@ func readShortfall(r pebble.Reader, source *api.TaskStatus) (*shortfall, error) 
 	}
 	return &shortfall{
 		ofSteps: chain[0].Info.GetMerges() == "",
-		all:     sync.OnceValues(func() (uint64, error) { return chain.steps("") }),
+		all:     sync.OnceValues(func() (uint64, error) { return chain.allSteps(source.GetTotal()) }),
 		lost:    sync.OnceValues(func() (uint64, error) { return chain.steps(Failed) }),
 	}, nil
+}
+
+// allSteps counts those of a chain of so many jobs. A retry changes no job's steps, so any task that has all the jobs can tell.
+func (c Chain) allSteps(jobs uint32) (uint64, error) {
+	for _, v := range slices.Backward(c) {
+		if v.Info.GetTotal() == jobs && v.Info.GetSteps() > 0 {
+			return v.Info.GetSteps(), nil
+		}
+	}
+	return c.steps("")
 }
 
 // steps sums those of the jobs in a state, or in any if that is empty.

@@ -210,6 +210,7 @@ func (svc *Service) logStart(ctx context.Context, task uint64, t *draft) error {
 		}
 		if len(pages) == 0 && t.info.GetUnplanned() {
 			c.Info, c.NewBundle, t.info.Unplanned = t.info, t.info.GetFilesSince() > 0, false
+			svc.noteSteps(t)
 		}
 		if err := svc.proposeStart(ctx, cmp.Or(t.info.GetRetryOf(), task), c); err != nil {
 			return err

@@ -242,7 +242,7 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 				return false, nil
 			}
 			job, err := describeJob(r, chain, number, !req.GetWithoutInputs() || len(wanted) > 0)
-			seen += 1 + len(job.GetInputs())
+			seen += 1 + len(job.GetInputs()) + len(job.GetSeeds())
 			if req.GetWithPieces() && err == nil {
 				err = addPieces(v, job)
 			}
@@ -308,7 +308,7 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 		}
 	}
 	if withInputs {
-		out.Seeds = job.SeedList()
+		out.Seeds, out.MoreSeeds = job.SeedList()
 	}
 	for i := 0; withInputs && i < len(job.Files); i++ {
 		f, err := catalog.File(r, job.Files[i])

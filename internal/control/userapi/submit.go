@@ -98,9 +98,7 @@ func (t *draft) add(plan *queue.Plan) error {
 	}
 	t.info.Span++
 	t.info.Total++
-	if spec := t.info.GetSpec(); spec.GetSkipFailedPercent() > 0 {
-		t.steps += uint64(queue.CountSteps(spec.GetProgram(), plan))
-	}
+	t.steps += uint64(queue.CountSteps(t.info.GetSpec().GetProgram(), plan))
 	t.info.WantsGpus = t.info.GetWantsGpus() || plan.GetNeeds().WantsGPUs()
 	if own := plan.GetNeeds(); own != nil && !t.info.GetMixed() {
 		task := t.info.GetSpec().GetNeeds()
@@ -116,6 +114,13 @@ func (t *draft) add(plan *queue.Plan) error {
 		}
 	}
 	return t.store(plan)
+}
+
+// noteSteps logs how many a planned task has, so that no command need count them.
+func (svc *Service) noteSteps(t *draft) {
+	if !t.info.GetUnplanned() && svc.Known(queue.Mended) {
+		t.info.Steps = t.steps
+	}
 }
 
 func (t *draft) store(plan *queue.Plan) error { return t.values.add(t.info, plan, &t.pager) }
@@ -182,6 +187,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 
 // logDraft proposes a draft in chunks, of which the last seals it.
 func (svc *Service) logDraft(ctx context.Context, t *draft) (result queue.Result, err error) {
+	svc.noteSteps(t)
 	var id uint64
 	sealed := false
 	for pages := t.pager.Take(); err == nil && !sealed && !result.Repeat; {

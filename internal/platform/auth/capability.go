@@ -53,15 +53,6 @@ func (k *Keyring) ReceiptUnder(holdings, store string, stored *api.Stored) strin
 	return k.Sign(Store, &api.Claims{Role: api.Role_ROLE_RECEIPT, Name: store, StoredDigest: stored.Digest(), Holdings: holdings, ListBytes: stored.GetListBytes()})
 }
 
-// ListBytes returns the size of an object's manifest by its first two receipts, which CheckStored must have passed.
-func ListBytes(stored *api.Stored) (size int64) {
-	for _, receipt := range stored.GetReceipts()[:2] {
-		claims, _ := Peek(receipt)
-		size = max(size, claims.GetListBytes())
-	}
-	return size
-}
-
 // Holders names the stores of an object's first two receipts, which CheckStored must have passed.
 func Holders(stored *api.Stored) (stores []string) {
 	for _, receipt := range stored.GetReceipts()[:2] {
