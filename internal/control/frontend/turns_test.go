@@ -67,6 +67,7 @@ func TestReadingEndsWithItsCaller(t *testing.T) {
 	}
 	defer db.Close()
 	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
 	for _, want := range []error{nil, context.Canceled} {
 		_, got := record.Bytes(heeding{db, ctx}, record.Key("k"))
 		if scanned := record.Scan(heeding{db, ctx}, nil, nil, nil); !errors.Is(got, want) || !errors.Is(scanned, want) {

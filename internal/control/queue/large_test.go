@@ -128,7 +128,7 @@ func TestAMergeTakesItsSourcesStepsFromTheLog(t *testing.T) {
 func TestAListingOfSeedsIsBounded(t *testing.T) {
 	for files, want := range map[int][2]int{3: {30_000, 0}, 100: {mostListedSeeds, 0}, 10_000: {mostListedSeeds, 99 * mostListedSeeds}} {
 		info := newInfo("ada", 1)
-		info.Seeds, info.Spec.Program.SeedsPerFile = &api.Seeds{Key: 1}, 10_000
+		info.Seeds, info.SeedsPerJob, info.Spec.Program.SeedsPerFile = &api.Seeds{Key: 1}, uint32(files)*10_000, 10_000
 		job := NewJob(info, &Plan{Files: make([]uint64, files)}, nil)
 		job.Task = &Header{Info: info}
 		list, more := job.SeedList()
