@@ -5,11 +5,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/internal/site/factory/backend"
 )
@@ -74,60 +74,97 @@ func (f *Factory) sweep(ctx context.Context, listed []backend.Pilot) error {
 	return sweeper.Sweep(ctx, listed)
 }
 
-// start asks for up to n pilots. It begins no call after one has failed or the timeout
-// has passed, so whatever a crash leaves in doubt is settled within two timeouts.
+// inTurn makes calls, a few at a time, and gives each the timeout. It begins none once that has passed, or once one has said that it is enough.
+// So whatever a crash leaves in doubt is settled within two timeouts. It returns how many it began, which are the first.
+func (f *Factory) inTurn(ctx context.Context, since time.Time, calls int, call func(ctx context.Context, i int) (enough bool)) (begun int) {
+	var over atomic.Bool
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	timeout, turns := f.cfg.Timeout.Std(), make(chan struct{}, parallelCalls)
+	for i := range calls {
+		if turns <- struct{}{}; over.Load() || ctx.Err() != nil || time.Since(since) > timeout {
+			return i
+		}
+		callers.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			over.CompareAndSwap(false, call(ctx, i))
+			<-turns
+		})
+	}
+	return calls
+}
+
+// A tally tells a back end that has stopped working from one that fails a call now and then, as any does among thousands.
+type tally struct {
+	started   int
+	inARow    int // failures
+	last, why error
+}
+
+// note takes the outcome of a call, and reports whether no more should be made.
+func (t *tally) note(started int, err error) (enough bool) {
+	if err == nil {
+		t.started, t.inARow = t.started+started, 0
+		return t.why != nil
+	}
+	t.last, t.inARow = err, t.inARow+1
+	declined := errors.Is(err, backend.ErrThrottled) || errors.Is(err, backend.ErrRefused)
+	if declined || t.started == 0 || t.inARow >= parallelCalls {
+		t.why = cmp.Or(t.why, err)
+	}
+	return t.why != nil
+}
+
+// start asks for up to n pilots.
 func (f *Factory) start(ctx context.Context, n int) error {
 	if n < f.cfg.batch().Least {
 		return nil
 	}
-	now, timeout := time.Now(), f.cfg.Timeout.Std()
+	now := time.Now()
 	calls := f.calls(n)
 	for _, c := range calls {
 		for _, name := range c.names {
-			f.ask(name, now, now.Add(2*timeout+f.backend.Lag()))
+			f.ask(name, now, now.Add(2*f.cfg.Timeout.Std()+f.backend.Lag()))
 			f.Pilots[name].Key = f.jobKey
 		}
 	}
-	saveErr := f.save()
 	var mu sync.Mutex
-	var failure error
-	var g errgroup.Group
-	g.SetLimit(parallelCalls)
-	for _, c := range calls {
-		g.Go(func() error {
-			mu.Lock()
-			skip := saveErr != nil || failure != nil || ctx.Err() != nil || time.Since(now) > timeout
-			mu.Unlock()
-			var started []string
-			var err error
-			if !skip {
-				limited, cancel := context.WithTimeout(ctx, timeout)
-				defer cancel()
-				started, err = c.make(limited)
-			}
+	var outcome tally
+	saveErr := f.save()
+	if saveErr == nil {
+		calls = calls[f.inTurn(ctx, now, len(calls), func(ctx context.Context, i int) bool {
+			started, err := calls[i].make(ctx)
 			mu.Lock()
 			defer mu.Unlock()
-			failure = cmp.Or(failure, err)
-			f.settle(c, started, err)
-			return nil
-		})
+			if f.settle(calls[i], started, err); err != nil {
+				started = nil
+			}
+			return outcome.note(len(started), err)
+		}):]
 	}
-	_ = g.Wait()
-	if failure != nil && ctx.Err() == nil && !errors.Is(failure, backend.ErrThrottled) {
-		f.fail(time.Now(), failure.Error())
-	} else if saveErr == nil && failure == nil {
-		f.log.Info("asked for pilots", "count", n, "total", len(f.Pilots))
+	for _, unmade := range calls {
+		f.settle(unmade, nil, nil)
 	}
-	return errors.Join(saveErr, failure)
+	if outcome.why != nil && ctx.Err() == nil && !errors.Is(outcome.why, backend.ErrThrottled) {
+		f.fail(time.Now(), outcome.why.Error())
+	} else if outcome.started > 0 {
+		f.log.Info("asked for pilots", "count", outcome.started, "total", len(f.Pilots))
+	}
+	return errors.Join(saveErr, cmp.Or(outcome.why, outcome.last))
 }
 
+// stop begins with the pilots that it has not tried for longest, so that those which hang or linger keep no other running.
 func (f *Factory) stop(ctx context.Context, pilots []backend.Pilot) error {
-	ctx, cancel := context.WithTimeout(ctx, f.cfg.Timeout.Std())
-	defer cancel()
-	var g errgroup.Group
-	g.SetLimit(parallelCalls)
-	for _, p := range pilots {
-		g.Go(func() error { return f.backend.Stop(ctx, p) })
+	entryOf := func(p backend.Pilot) *entry { return cmp.Or(f.Pilots[p.Name], &entry{}) }
+	slices.SortStableFunc(pilots, func(a, b backend.Pilot) int { return entryOf(a).told.Compare(entryOf(b).told) })
+	now, failures := time.Now(), make([]error, len(pilots))
+	begun := f.inTurn(ctx, now, len(pilots), func(ctx context.Context, i int) bool {
+		failures[i] = f.backend.Stop(ctx, pilots[i])
+		return errors.Is(failures[i], backend.ErrThrottled)
+	})
+	for _, p := range pilots[:begun] {
+		entryOf(p).told = now
 	}
-	return g.Wait()
+	return cmp.Or(failures...)
 }

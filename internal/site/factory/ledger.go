@@ -59,6 +59,7 @@ type entry struct {
 	connected bool
 	stuck     time.Time // since
 	lost      time.Time // since
+	told      time.Time // when a call to stop it last began
 	charged   float64   // when it was last taken for ended
 }
 

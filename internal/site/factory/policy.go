@@ -173,13 +173,18 @@ func (p policy) coming() []*entry {
 func (e *entry) copies() int { return max(len(e.listed), 1) }
 
 // room is how many more pilots the limits allow. It is negative if they are passed.
-func (p policy) room(counts func(*entry) bool) int {
-	pilots, cores := 0, 0
+func (p policy) room(counts func(*entry) bool) int { return p.roomBeside(p.count(counts)) }
+
+func (p policy) count(counts func(*entry) bool) (pilots, cores int) {
 	for _, e := range p.Pilots {
 		if counts(e) {
 			pilots, cores = pilots+e.copies(), cores+e.copies()*e.Cores
 		}
 	}
+	return pilots, cores
+}
+
+func (p policy) roomBeside(pilots, cores int) int {
 	room := most(p.cfg.MaxPilots) - pilots
 	if p.cfg.MaxCores != nil {
 		room = min(room, int(math.Floor(float64(*p.cfg.MaxCores-cores)/float64(p.cfg.Pilot.Cores))))
@@ -346,22 +351,41 @@ func (p *policy) replaceStuck(now time.Time) {
 	}
 }
 
+// shed dooms pilots in the order of their names, each with its allocation, until the rest are within the limits.
+func (p policy) shed(names []string) {
+	staying := func(e *entry) bool { return !e.Doomed && (e.listed != nil || e.connected) }
+	members := map[string][]*entry{}
+	for _, e := range p.Pilots {
+		members[e.allocation()] = append(members[e.allocation()], e)
+	}
+	pilots, cores := p.count(staying)
+	for _, name := range names {
+		e := p.Pilots[name]
+		if p.roomBeside(pilots, cores) >= 0 || !staying(e) || e.listed == nil {
+			continue
+		}
+		leaving := members[e.allocation()]
+		if e.allocation() == "" {
+			leaving = []*entry{e}
+		}
+		for _, e := range leaving {
+			if staying(e) {
+				pilots, cores = pilots-e.copies(), cores-e.copies()*e.Cores
+			}
+			e.Doomed = true
+		}
+	}
+}
+
 // stops dooms the pilots that are past their time, the limits or the budget, or were held or evicted after they had joined.
 // It returns the doomed ones that are still listed. Of an allocation it returns one, once all are doomed.
 func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 	names := p.names()
 	slices.SortStableFunc(names, func(a, b string) int { return p.Pilots[b].Asked.Compare(p.Pilots[a].Asked) })
-	staying := func(e *entry) bool { return !e.Doomed && (e.listed != nil || e.connected) }
-	over, broke := p.room(staying) < 0, p.drained(now)
+	broke := p.drained(now)
 	for _, name := range names {
 		e := p.Pilots[name]
 		life := *cmp.Or(e.Time, new(p.cfg.Pilot.Time.Std()))
-		if over && staying(e) && e.listed != nil {
-			for _, other := range p.Pilots {
-				other.Doomed = other.Doomed || other == e || e.allocation() != "" && other.allocation() == e.allocation()
-			}
-			over = p.room(staying) < 0
-		}
 		if broke || life > 0 && !e.Running.IsZero() && now.Sub(e.Running) > life+overtime/2 {
 			e.Doomed = true
 		}
@@ -369,6 +393,7 @@ func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 			e.Doomed = true
 		}
 	}
+	p.shed(names)
 	spared := allocations(slices.Collect(maps.Values(p.Pilots)))
 	for _, name := range names {
 		if e := p.Pilots[name]; e.Doomed && !spared[e.allocation()] {
