@@ -74,6 +74,7 @@ type opened struct {
 	*destination.Destination
 	cfg   *api.Destination
 	looks *semaphore.Weighted
+	trips *semaphore.Weighted // see admit
 }
 
 // look does the first thing that an order or a reader does at a destination. A disk that hangs keeps a thread for each call,
@@ -120,7 +121,7 @@ func (c *Courier) destination(cfg *api.Destination) (*opened, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.opened[key] = &opened{d, cfg, semaphore.NewWeighted(looksAtOnce)}
+		c.opened[key] = &opened{d, cfg, semaphore.NewWeighted(looksAtOnce), semaphore.NewWeighted(2 * int64(cfg.Turns()))}
 	}
 	return c.opened[key], nil
 }
@@ -183,6 +184,10 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 		if err := d.look(ctx, t.patience(), t.checkMark); err != nil {
 			return nil, err
 		}
+		if err := d.admit(ctx, t.patience()); err != nil {
+			return nil, err
+		}
+		defer d.trips.Release(1)
 		if t.markSeen, t.folder = true, t.folder.Made(); t.order.GetManifestOf() != 0 {
 			return nil, t.putManifest(ctx, rest)
 		}
@@ -244,7 +249,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 	}
 	if t.folder != nil {
 		var done func()
-		if ctx, done, err = t.crossings.Await(ctx, region, c.GetStored().GetSize(), t.moved); err != nil {
+		if ctx, done, err = t.crossings.AwaitAs(ctx, t.order.GetDestination().GetName(), region, c.GetStored().GetSize(), t.moved); err != nil {
 			return nil, err
 		}
 		defer done()

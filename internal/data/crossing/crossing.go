@@ -3,10 +3,14 @@
 // TCP shares a link among connections, and cannot make one send less than a few packets in a round trip. So a hundred transfers on a
 // thin link overrun it, time out and start again, and leave a region's news a hundredth of it. Here they take turns, as many at once
 // as the link's stated rate can feed. A link of a few Gb/s, or one with no stated rate, holds nobody back.
+//
+// A transfer that hangs or crawls keeps its turn, and leaves the link empty. So transfers belong to parties, such as destinations,
+// and each party is sure of an even share of the turns, whatever the others hold.
 package crossing
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -34,7 +38,11 @@ type Turns struct {
 
 type link struct {
 	used    int64
-	patient int // of those under way, how many had to take a turn
+	parties map[string]*party // those that have a transfer waiting or under way
+}
+
+type party struct {
+	used    int64 // by those that had to take a turn
 	waiting []*transfer
 	ended   chan struct{} // closed when one next does
 }
@@ -60,19 +68,31 @@ func (t *Turns) room(region string) int64 {
 	return int64(rate*depth.Seconds()) / int64(max(len(sharers), 1))
 }
 
-// change edits a link, and begins the transfers that then fit. One always may, so that a hurried stream starves nobody.
+// change edits a link, and begins the transfers that then fit. One of each party always may, so that a hurried stream starves nobody.
 func (t *Turns) change(region string, edit func(*link)) (room int64) {
 	room = t.room(region)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.links[region]
 	if l == nil {
-		l = &link{ended: make(chan struct{})}
+		l = &link{parties: map[string]*party{}}
 		t.links[region] = l
 	}
-	for edit(l); len(l.waiting) > 0 && (l.patient == 0 || l.used+l.waiting[0].weight <= room); l.waiting = l.waiting[1:] {
-		l.used, l.patient = l.used+l.waiting[0].weight, l.patient+1
-		close(l.waiting[0].begun)
+	edit(l)
+	maps.DeleteFunc(l.parties, func(_ string, p *party) bool { return p.used == 0 && len(p.waiting) == 0 })
+	hurried := l.used
+	for _, p := range l.parties {
+		hurried -= p.used
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.parties)) {
+		for p := l.parties[name]; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+			next := p.waiting[0]
+			if share := (room - hurried) / int64(len(l.parties)); p.used > 0 && p.used+next.weight > share {
+				break
+			}
+			l.used, p.used = l.used+next.weight, p.used+next.weight
+			close(next.begun)
+		}
 	}
 	return room
 }
@@ -91,31 +111,49 @@ func (t *Turns) Hurry(ctx context.Context, region string, size int64) (_ context
 	return stripe.Narrow(ctx, room/heaviest), func() { t.change(region, func(l *link) { l.used -= weigh(size) }) }
 }
 
-// Await is Hurry after a wait for the transfer's turn, during which it calls moved whenever another ends.
+// Await is AwaitAs for the server's own transfers within the grid.
 func (t *Turns) Await(ctx context.Context, region string, size int64, moved func()) (_ context.Context, done func(), _ error) {
+	return t.AwaitAs(ctx, "", region, size, moved)
+}
+
+// AwaitAs is Hurry after a wait for the transfer's turn among those of a party, during which it calls moved whenever one of them ends.
+// The turn also ends with ctx, since a call to a disk that hangs does not.
+func (t *Turns) AwaitAs(ctx context.Context, name, region string, size int64, moved func()) (_ context.Context, done func(), _ error) {
 	own := &transfer{weigh(size), make(chan struct{})}
+	var p *party
 	var ended chan struct{}
-	room := t.change(region, func(l *link) { l.waiting, ended = append(l.waiting, own), l.ended })
-	done = func() {
+	room := t.change(region, func(l *link) {
+		if l.parties[name] == nil {
+			l.parties[name] = &party{ended: make(chan struct{})}
+		}
+		p = l.parties[name]
+		p.waiting, ended = append(p.waiting, own), p.ended
+	})
+	leave := func() {
 		t.change(region, func(l *link) {
-			if i := slices.Index(l.waiting, own); i >= 0 {
-				l.waiting = slices.Delete(l.waiting, i, i+1)
+			if i := slices.Index(p.waiting, own); i >= 0 {
+				p.waiting = slices.Delete(p.waiting, i, i+1)
 				return
 			}
-			close(l.ended)
-			l.used, l.patient, l.ended = l.used-own.weight, l.patient-1, make(chan struct{})
+			close(p.ended)
+			l.used, p.used, p.ended = l.used-own.weight, p.used-own.weight, make(chan struct{})
 		})
 	}
 	for {
 		select {
 		case <-own.begun:
-			return stripe.Narrow(ctx, room/heaviest), done, nil
+			unhook := context.AfterFunc(ctx, leave)
+			return stripe.Narrow(ctx, room/heaviest), func() {
+				if unhook() {
+					leave()
+				}
+			}, nil
 		case <-ctx.Done():
-			done()
+			leave()
 			return nil, nil, context.Cause(ctx)
 		case <-ended:
 			moved()
-			t.change(region, func(l *link) { ended = l.ended })
+			t.change(region, func(*link) { ended = p.ended })
 		}
 	}
 }

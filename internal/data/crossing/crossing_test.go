@@ -79,3 +79,24 @@ func TestAWaitingTransferHearsOfThoseThatEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartyThatHangsHoldsOnlyItsShareAndOnlyUntilItIsGivenUp(t *testing.T) {
+	for rate, share := range map[float64]int64{1000: 1, 8 << 20: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			turns := turnsOn(rate)
+			order, giveUp := context.WithCancel(t.Context())
+			for range 32 {
+				go func() { _, _, _ = turns.AwaitAs(order, "hung", "r0", 1<<30, func() {}) }()
+			}
+			synctest.Wait()
+			others := begin(t.Context(), turns, 32, 1<<30)
+			if got := others.Load(); got != share {
+				t.Errorf("%d went beside those that hang at %g bytes a second, want %d", got, rate, share)
+			}
+			giveUp()
+			if synctest.Wait(); others.Load() != max(turns.room("r0")/heaviest, 1) {
+				t.Errorf("%d went once those were given up", others.Load())
+			}
+		})
+	}
+}

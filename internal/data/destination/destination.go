@@ -15,6 +15,8 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/blake3"
@@ -23,6 +25,7 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/remote"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/diskturns"
 )
 
 // Any other error may pass by itself.
@@ -63,7 +66,10 @@ type write struct {
 }
 
 // A Destination is safe for concurrent use.
-type Destination struct{ backend backend }
+type Destination struct {
+	backend  backend
+	silences sync.Map // by name, how often storage has taken longer over a file than it was given
+}
 
 // Open checks the configuration. It does not need the storage to be up.
 func Open(cfg *api.Destination, dial remote.Dial) (*Destination, error) {
@@ -72,33 +78,33 @@ func Open(cfg *api.Destination, dial remote.Dial) (*Destination, error) {
 		return nil, err
 	}
 	if u.Host == "" {
-		return &Destination{directory(u.Path)}, nil
+		return &Destination{backend: directory{u.Path, diskturns.New()}}, nil
 	}
 	access, err := remote.Access{Credentials: cfg.GetCredentials(), OAuth: cfg.GetOauth(), Cert: cfg.GetCert(), CA: cfg.GetCa(), Dial: dial, Tune: forUploads}.Open(u)
 	if err != nil {
 		return nil, err
 	}
 	if !strings.HasPrefix(u.Scheme, "s3+") {
-		return &Destination{newWebDAV(access, *u)}, nil
+		return &Destination{backend: newWebDAV(access, *u)}, nil
 	}
 	bucket, err := remote.ParseBucket(*u)
-	return &Destination{newS3(newClient(access), bucket, cfg.GetCredentials())}, err
+	return &Destination{backend: newS3(newClient(access), bucket, cfg.GetCredentials())}, err
 }
 
 // A Folder is one at a destination, which need not exist yet.
 type Folder struct {
-	backend backend
-	path    string
-	moved   func()
-	made    bool
+	*Destination
+	path  string
+	moved func()
+	made  bool
 }
 
 // Made returns the folder as one that exists. No write on this machine makes it again, as it would under a mount point that has lost its disk.
-func (f *Folder) Made() *Folder { return &Folder{f.backend, f.path, f.moved, true} }
+func (f *Folder) Made() *Folder { return &Folder{f.Destination, f.path, f.moved, true} }
 
 // In returns a folder, given its path from the top. moved is called as bytes pass.
 func (d *Destination) In(folder string, moved func()) *Folder {
-	return &Folder{d.backend, folder, moved, false}
+	return &Folder{d, folder, moved, false}
 }
 
 // A File is one to be written. Its Name is relative to the folder.
@@ -194,7 +200,9 @@ func (f *Folder) Flush(names ...string) error {
 	var folders []string
 	seen := map[string]bool{}
 	for _, name := range names {
+		f.silences.Delete(path.Join(f.path, name))
 		for dir := path.Dir(path.Join(f.path, name)); !seen[dir]; dir = path.Dir(dir) {
+			f.silences.Delete(dir)
 			folders, seen[dir] = append(folders, dir), true
 		}
 	}
@@ -225,8 +233,30 @@ func (f *Folder) expect(ctx context.Context, limit time.Duration) (done func()) 
 	return cancel
 }
 
-// settling is how long storage may take to sync or join a file that it has been sent.
-func (w write) settling() time.Duration { return time.Duration(w.Size>>22) * time.Second }
+// settle waits while storage syncs, joins, copies or moves so many bytes that it has been sent under a name. The time that this may
+// take doubles whenever the caller has given up on it, so that slow storage is not sent the same file for ever.
+func (f *Folder) settle(ctx context.Context, name string, size int64, wait func(begin func()) error) error {
+	const bytesPerS, mostDoublings = 4 << 20, 4
+	before, _ := f.silences.Load(name)
+	doublings, _ := before.(int)
+	limit := time.Duration(size/bytesPerS+10*int64(doublings)) * time.Second << doublings
+	waiting, over := context.WithCancel(ctx)
+	defer over()
+	var begun atomic.Bool
+	err := wait(func() {
+		begun.Store(true)
+		f.expect(waiting, limit)
+	})
+	if err != nil && ctx.Err() != nil && begun.Load() {
+		f.silences.Store(name, min(doublings+1, mostDoublings))
+	}
+	return err
+}
+
+// settleNow is settle for a call that sends none of the bytes.
+func (f *Folder) settleNow(ctx context.Context, name string, size int64, call func() error) error {
+	return f.settle(ctx, name, size, func(begin func()) error { begin(); return call() })
+}
 
 // source gives the bytes to write. It fails before the last if any was wrong.
 func (w write) source(ctx context.Context) (io.ReadCloser, error) {

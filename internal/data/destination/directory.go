@@ -14,12 +14,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"example.org/tess/internal/platform/diskturns"
 	"example.org/tess/internal/platform/durable"
 )
 
 // A directory is a destination on this machine. Users may be able to write there too, so no link below its top is followed:
 // one could lead into another's folder, which os.Root would allow.
-type directory string
+type directory struct {
+	top   string
+	reads diskturns.Turns // a disk that hangs keeps a thread for each, and readers come again
+}
 
 func (d directory) open(folder string) (*os.File, error) { return d.walk(folder, folder) }
 
@@ -33,7 +37,7 @@ func (d directory) make(folder string, in *Folder) (*os.File, error) {
 
 // walk opens a folder, and makes what is missing below the part of its path that is given. It never makes the top, which may be a disk that is not mounted.
 func (d directory) walk(folder, given string) (*os.File, error) {
-	dir, err := os.OpenFile(string(d), os.O_RDONLY|unix.O_DIRECTORY, 0)
+	dir, err := os.OpenFile(d.top, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, errors.New(err.Error()) // it says nothing of any file
 	}
@@ -83,7 +87,26 @@ func failure(op, name string, err error) error {
 	return &fs.PathError{Op: op, Path: name, Err: err}
 }
 
-func (d directory) read(_ context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error) {
+// inTurn reads a file in the directory's turns.
+type inTurn struct {
+	ctx   context.Context
+	turns diskturns.Turns
+	r     io.Reader
+}
+
+func (t inTurn) Read(p []byte) (int, error) {
+	if err := t.turns.Take(t.ctx); err != nil {
+		return 0, err
+	}
+	defer t.turns.Give()
+	return t.r.Read(p)
+}
+
+func (d directory) read(ctx context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error) {
+	if err := d.reads.Take(ctx); err != nil {
+		return nil, 0, err
+	}
+	defer d.reads.Give()
 	dir, err := d.open(path.Dir(name))
 	if err != nil {
 		return nil, 0, err
@@ -103,7 +126,7 @@ func (d directory) read(_ context.Context, name string, offset int64, fresh bool
 	if err != nil {
 		return nil, 0, errors.Join(err, f.Close())
 	}
-	return readCloser{io.NewSectionReader(f, offset, info.Size()-offset), f}, info.Size() - offset, nil
+	return readCloser{inTurn{ctx, d.reads, io.NewSectionReader(f, offset, info.Size()-offset)}, f}, info.Size() - offset, nil
 }
 
 func (d directory) write(ctx context.Context, w write) error {
@@ -176,9 +199,7 @@ func (d directory) stage(ctx context.Context, w write) error {
 		return err
 	}
 	if err = pour(f, source, w.Size); err == nil && w.Size > 0 {
-		done := w.in.expect(ctx, w.settling())
-		err = durable.Sync(f)
-		done()
+		err = w.in.settleNow(ctx, w.name, w.Size, func() error { return durable.Sync(f) })
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err

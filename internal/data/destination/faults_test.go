@@ -1,6 +1,8 @@
 package destination
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -11,12 +13,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/remote/remotetest"
 	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/platform/liveness"
 )
 
 func TestAMaintenancePageIsNoUploadToS3(t *testing.T) {
@@ -241,5 +246,61 @@ func TestAMaintenancePageIsNoMove(t *testing.T) {
 	url, _ := davServer(t, func(_ http.ResponseWriter, r *http.Request) bool { return r.Method == "MOVE" })
 	if folderAt(t, &api.Destination{Url: url}).Put(t.Context(), Small("0/a", []byte("a")), false) == nil {
 		t.Error("a file that is not there has been put")
+	}
+}
+
+// lateAnswers is a server in memory that takes its time before it answers one method.
+type lateAnswers struct {
+	http.Handler
+	method string
+	after  time.Duration
+}
+
+func (l lateAnswers) RoundTrip(req *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	if req.Body == nil {
+		req.Body = http.NoBody
+	}
+	if l.ServeHTTP(answer, req); req.Method == l.method && answer.Code/100 == 2 {
+		select {
+		case <-time.After(l.after):
+		case <-req.Context().Done():
+			return nil, req.Context().Err()
+		}
+	}
+	resp := answer.Result()
+	resp.Request = req
+	return resp, nil
+}
+
+func TestAServerThatIsSlowToAnswerGetsALargeFileAndASilentOneIsGivenUp(t *testing.T) {
+	t.Parallel()
+	file := Small("0/a", make([]byte, 20<<20)) // for which it is given 5 s
+	for _, c := range []struct {
+		method string
+		after  time.Duration
+		tries  int
+	}{{"PUT", 6 * time.Second, 1}, {"MOVE", 6 * time.Second, 1}, {"PUT", 90 * time.Second, 3}, {"PUT", 24 * time.Hour, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			d, err := Open(&api.Destination{Url: "http://dav.invalid"}, nil)
+			check(t, err)
+			d.backend.(*webDAV).client.Transport = lateAnswers{&webdav.Handler{FileSystem: webdav.NewMemFS(), LockSystem: webdav.NewMemLS()}, c.method, c.after}
+			order := func() error { // the leader gives up one that shows no progress
+				ctx, giveUp := context.WithCancelCause(t.Context())
+				defer giveUp(nil)
+				dog := liveness.Watch(giveUp, liveness.Limit{After: 2 * time.Second, Err: liveness.ErrSilent})
+				defer dog.Stop()
+				return cmp.Or(d.In("skim", dog.Heard).PutAll(ctx, "0", []File{file}, false, 1), context.Cause(ctx))
+			}
+			took := 0
+			for try := 1; try <= 6 && took == 0; try++ {
+				if order() == nil {
+					took = try
+				}
+			}
+			if took != c.tries {
+				t.Errorf("with %s answered after %s it took %d tries, want %d", c.method, c.after, took, c.tries)
+			}
+		})
 	}
 }

@@ -24,7 +24,7 @@ func (f *Folder) Find(ctx context.Context, pick func(entry string) bool) (string
 		} else if f.moved(); !isFolder {
 			return name, nil
 		}
-		inner := &Folder{f.backend, f.path + "/" + name, f.moved, false}
+		inner := &Folder{f.Destination, f.path + "/" + name, f.moved, false}
 		if found, err := inner.Find(ctx, func(string) bool { return true }); err != nil {
 			return "", err
 		} else if found != "" {

@@ -125,8 +125,7 @@ func (s s3) writeInParts(ctx context.Context, w write, source io.Reader) (err er
 	var done struct {
 		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
 	}
-	defer w.in.expect(ctx, w.settling())()
-	if err := s.ask(ctx, complete, &done); err != nil {
+	if err := w.in.settleNow(ctx, w.name, w.Size, func() error { return s.ask(ctx, complete, &done) }); err != nil {
 		return err
 	}
 	return s.confirm(ctx, w)

@@ -45,8 +45,9 @@ func (f *Folder) PutAll(ctx context.Context, subfolder string, files []File, rea
 
 func (f *Folder) putTogether(ctx context.Context, subfolder string, files []File, each func(func(File) error) error) (moved bool, err error) {
 	target, parts := path.Join(f.path, subfolder), path.Join(f.path, partsFolder, rand.Text())
-	names := make([]string, len(files))
+	names, size := make([]string, len(files)), int64(0)
 	for i, file := range files {
+		size += file.Size
 		if names[i], err = f.locate(file.Name); err != nil {
 			return false, err
 		}
@@ -60,7 +61,7 @@ func (f *Folder) putTogether(ctx context.Context, subfolder string, files []File
 	}
 	err = each(func(file File) error { return mover.stage(ctx, writeOf(file)) })
 	if err == nil {
-		if mover.moveFolder(ctx, parts, target) == nil { // Tidy may have taken some before that
+		if f.settleNow(ctx, target, size, func() error { return mover.moveFolder(ctx, parts, target) }) == nil { // Tidy may have taken some before that
 			return each(func(file File) error { return mover.confirm(ctx, writeOf(file)) }) == nil, nil
 		}
 		if aside := parts + "-"; mover.moveFolder(ctx, parts, aside) == nil { // or the first move may yet come, and take the deleting with it

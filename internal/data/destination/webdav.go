@@ -71,7 +71,7 @@ func (f *Folder) IsSpread() bool {
 
 func (d *webDAV) write(ctx context.Context, w write) (err error) {
 	if err = d.stage(ctx, w); err == nil {
-		err = d.move(ctx, w)
+		err = w.in.settleNow(ctx, w.name, w.Size, func() error { return d.move(ctx, w) })
 	}
 	if err != nil {
 		cleanUp(ctx, func(ctx context.Context) error { return d.remove(ctx, w.part) })
@@ -90,14 +90,29 @@ func (d *webDAV) put(name string, size int64, body func() (io.ReadCloser, error)
 
 func (d *webDAV) stage(ctx context.Context, w write) error {
 	var sum atomic.Uint32
-	put := d.put(w.part, w.Size, func() (io.ReadCloser, error) {
-		source, err := w.source(ctx)
-		return readCloser{io.TeeReader(source, summer{adler32.New(), &sum}), source}, err
-	})
-	if err := d.within(ctx, path.Dir(w.part), put); err != nil {
+	if err := w.in.settle(ctx, w.name, w.Size, func(sent func()) error {
+		return d.within(ctx, path.Dir(w.part), d.put(w.part, w.Size, func() (io.ReadCloser, error) {
+			source, err := w.source(ctx)
+			left := w.Size
+			return readCloser{io.TeeReader(source, io.MultiWriter(summer{adler32.New(), &sum}, countdown{&left, sent})), source}, err
+		}))
+	}); err != nil {
 		return err
 	}
 	return d.verify(ctx, w, sum.Load())
+}
+
+// A countdown tells when the last of so many bytes has been written to it.
+type countdown struct {
+	left *int64
+	tell func()
+}
+
+func (c countdown) Write(p []byte) (int, error) {
+	if *c.left -= int64(len(p)); *c.left == 0 {
+		c.tell()
+	}
+	return len(p), nil
 }
 
 // A summer publishes the checksum of what has been written to it. The transport writes from a goroutine of its own.
