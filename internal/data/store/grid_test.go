@@ -49,12 +49,13 @@ type grid struct {
 
 type testStore struct {
 	*node.Node
-	stop   func()
-	disks  []disks.Spec
-	frozen sync.RWMutex                 // held for writing while no byte may move
-	moved  atomic.Int64                 // bytes of requests to it, and of its answers
-	intake atomic.Pointer[rate.Limiter] // if set, the bytes a second that reach it
-	outlet atomic.Pointer[rate.Limiter] // and that its answers get
+	stop     func()
+	disks    []disks.Spec
+	frozen   sync.RWMutex                 // held for writing while no byte may move
+	moved    atomic.Int64                 // bytes of requests to it, and of its answers
+	accepted atomic.Int64                 // connections
+	intake   atomic.Pointer[rate.Limiter] // if set, the bytes a second that reach it
+	outlet   atomic.Pointer[rate.Limiter] // and that its answers get
 }
 
 func newGrid(t testing.TB, cfg Config, sites ...string) *grid {
@@ -116,6 +117,7 @@ type freezer struct {
 
 func (f freezer) Accept() (net.Conn, error) {
 	conn, err := f.Listener.Accept()
+	f.store.accepted.Add(1)
 	return freezingConn{conn, f.store}, err
 }
 

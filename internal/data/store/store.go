@@ -112,7 +112,7 @@ type refusal struct {
 
 // Run serves as a store until ctx ends.
 func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
-	transport := n.Dialer.Bulk(api.Role_ROLE_STORE)
+	transport := newPeerTransport(n.Dialer.Bulk(api.Role_ROLE_STORE))
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.racer, s.repairWarnings.Interval = storeclient.NewRacer(s.peers, s.patience), 10*time.Second
@@ -126,6 +126,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, s.close()) }()
 	s.resume()
+	n.Listener = &crowdListener{Listener: n.Listener, patience: s.patience, waited: waitedInKernel}
 
 	s.client = storeclient.New(&http.Client{Transport: transport}, n.Directory)
 	s.client.GiveUpAfter, s.client.LeastPatience = 30*time.Second, cfg.LeastPatience

@@ -13,6 +13,10 @@ import (
 // earlyLane is how long a lane waits for its request.
 const earlyLane = 30 * time.Second
 
+// mostStriped is how many transfers may be under way for an upload to be offered lanes.
+// So many fill any link by their own connections, and each lane costs a handshake, a descriptor and its buffers.
+const mostStriped = 128
+
 // A Server joins lanes to their requests. The zero value is ready. It serves LanePath.
 type Server struct {
 	mu        sync.Mutex
@@ -63,7 +67,7 @@ func (s *Server) meet(r *http.Request, main bool) (t *transfer, first bool, leav
 // Wrap lets h's requests have lanes: those of a GET for its answer, and others for their body.
 func (s *Server) Wrap(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get(idHeader) == "" {
+		if crowded := r.Method != http.MethodGet && s.Transfers() >= mostStriped; crowded || r.Header.Get(idHeader) == "" {
 			h.ServeHTTP(w, r)
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -159,5 +160,19 @@ func TestManyTransfersShareTheLanesAndTheMemory(t *testing.T) {
 	b.joiners.Store(1000)
 	if frames := 1000 * b.window(); frames > 2*allWindows {
 		t.Errorf("1,000 transfers may hold %d frames", frames)
+	}
+}
+
+func TestAnUploadToACrowdedServerOpensOneLaneAndArrivesWhole(t *testing.T) {
+	var lanes atomic.Int64
+	data := noise(mostLanes * laneBytes)
+	c, url := serve(t, data, func(h http.Handler) http.Handler {
+		for i := range mostStriped {
+			h.(*Server).meet(&http.Request{Header: http.Header{idHeader: {strconv.Itoa(i)}}}, true)
+		}
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { lanes.Add(1); h.ServeHTTP(w, r) })
+	})
+	if _, err := transferOf(t.Context(), c, http.MethodPut, url, bytes.NewReader(data), len(data)); err != nil || lanes.Load() > 1 {
+		t.Errorf("it opened %d lanes: %v", lanes.Load(), err)
 	}
 }

@@ -242,8 +242,15 @@ func (t *Transport) upload(r *http.Request, lanes, run int) (*http.Response, err
 	defer close(over)
 	u.pacer.ended = func() bool { return closed(over) || u.frames.dealt.Load() }
 	laneCtx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
-	for range lanes {
+	for i := range lanes {
 		go func() {
+			if i > 0 { // one opens at once, to be ready for the offer; a crowded server makes none
+				select {
+				case <-u.offered:
+				case <-over:
+					return
+				}
+			}
 			body := &uploadLane{upload: u}
 			if err := t.lane(httptrace.WithClientTrace(laneCtx, &httptrace.ClientTrace{GotConn: body.gotConn}), u.main, over, body, func(io.Reader) error { return nil }); err != nil && u.striped.Load() {
 				// The server's own reason, such as a full disk, may be on its way.
