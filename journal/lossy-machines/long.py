@@ -1,6 +1,6 @@
 """long.py ORDEAL: after three.py, gives an ordeal the real lease, notice and save interval, and one long cut.
 
-The region that joined is cut off for six leases, and the night's leader is killed meanwhile. Both of the region's relays
+The region that joined is cut off for six leases, and the leader is killed meanwhile. Both of its relays
 are restarted as the cut ends. Pilots that are paused or cut off stay so for two and a half leases.
 """
 
