@@ -1,10 +1,11 @@
-"""clocks.py REFERENCE ZERO: sets this machine's clock by that host's, as root. Run it on the reference too.
+"""clocks.py REFERENCE ZERO: keeps this machine's clock with that host's, as root. Run it on the reference too.
 
-It then prints the night's time, how far this clock is ahead, and the round trip by which that was measured, in seconds.
-The lead is right to within half of that round trip, so start this before the links are slowed.
+It prints the night's time, how far this clock is ahead, and the round trip by which that was measured, in seconds.
+The first answer sets the clock, so start the night's share after that. Later answers make it run faster or slower.
 """
 
 import contextlib
+import ctypes
 import socket
 import struct
 import sys
@@ -38,7 +39,9 @@ while True:
     with contextlib.suppress(TimeoutError):
         trip, lead = min(ask() for _ in range(20))
         print(f"{time.time() - zero:.1f} {lead:.4f} {trip:.4f}", flush=True)
-        if not is_set and abs(lead) > trip / 2:
+        if not is_set:
             time.clock_settime(time.CLOCK_REALTIME, time.time() - lead)
+        elif trip < 0.03:  # a longer one has waited in a queue, on one way only
+            ctypes.CDLL(None).adjtime(struct.pack("ll", *divmod(round(-lead * 0.3e6), 1_000_000)), None)
         is_set = True
     time.sleep(10)
