@@ -172,6 +172,7 @@ func (a *Attempt) runAndPack(ctx context.Context) (*api.Report, *parcel.Parcel) 
 	if err == nil && a.opts.Ended != nil {
 		a.opts.Ended()
 	}
+	a.endLesson(ctx, err == nil && !a.opts.Probe.narrows(a))
 	if _, judged := errors.AsType[*fault.Failure](err); (err == nil || judged) && fault.Outcome(err) != api.Outcome_OUTCOME_RECLAIMED {
 		if doubt := a.probation.wait(context.WithoutCancel(ctx)); doubt != nil {
 			err, report.Part = doubt, nil
@@ -194,6 +195,13 @@ func (a *Attempt) runAndPack(ctx context.Context) (*api.Report, *parcel.Parcel) 
 	}
 	result, _ = a.Logs() // the reason matters more
 	return report, result
+}
+
+// endLesson takes the last look at what a finished program read. That may wait for a cache, so it holds no slot, and takes little of a notice.
+func (a *Attempt) endLesson(ctx context.Context, finished bool) {
+	ctx, cancel := a.opts.Notice.Before(ctx, 0.9)
+	defer cancel(nil)
+	a.watcher.End(ctx, finished && !a.opts.Notice.given())
 }
 
 // Logs returns a parcel of only those. It is for after Run, and can be read until Close.
@@ -260,12 +268,10 @@ func (a *Attempt) execute(parent context.Context) (files []outputs.File, err err
 	}
 	a.watcher = learn.Watch(ctx, learn.Config{Binding: a.b, Reader: &a.runner.counter, Source: a.runner.cfg.Source, Teach: a.opts.Teach})
 	if err = a.prepare(ctx); err == nil && a.opts.Probe.narrows(a) {
-		defer a.watcher.End(ctx, false)
 		return a.opts.Probe.run(ctx, a)
 	} else if err == nil {
 		err = fault.Catch(func() error { return a.runSteps(ctx) }) // what is done is still saved
 	}
-	a.watcher.End(ctx, err == nil)
 	if err == nil && a.leavesPart() {
 		return nil, nil // its last save goes on, since the part may never arrive
 	}
