@@ -181,6 +181,7 @@ func (x *Forebear) GetWithout() []string {
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Seats         []*Seat                `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"` // in name order
+	Lost          []string               `protobuf:"bytes,2,rep,name=lost,proto3" json:"lost,omitempty"`   // those that have been declared lost, and have not answered since. Set only as Ledger.forebear is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +219,13 @@ func (*Roster) Descriptor() ([]byte, []int) {
 func (x *Roster) GetSeats() []*Seat {
 	if x != nil {
 		return x.Seats
+	}
+	return nil
+}
+
+func (x *Roster) GetLost() []string {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -634,9 +642,10 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\bforebear\x18\b \x01(\v2\x19.tess.logtail.v1.ForebearR\bforebear\"J\n" +
 	"\bForebear\x12$\n" +
 	"\x03end\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x03end\x12\x18\n" +
-	"\awithout\x18\x02 \x03(\tR\awithout\"5\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"I\n" +
 	"\x06Roster\x12+\n" +
-	"\x05seats\x18\x01 \x03(\v2\x15.tess.logtail.v1.SeatR\x05seats\"4\n" +
+	"\x05seats\x18\x01 \x03(\v2\x15.tess.logtail.v1.SeatR\x05seats\x12\x12\n" +
+	"\x04lost\x18\x02 \x03(\tR\x04lost\"4\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x81\x01\n" +

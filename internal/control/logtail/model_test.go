@@ -30,6 +30,9 @@ type bound struct {
 	harmedSites      string // whose stores' disks do, each by itself. Sites are alike, so one can stand for any
 	removals         int    // of stores, which keep their folders and start again
 	removedRunOn     bool
+	removesLast      bool // and not the second first
+	declarations     int  // that the last store is lost, though it may return
+	grows            bool // the first member is alone at the start. No disk is harmed until users have been told of the others
 }
 
 // A history is a log, with entrySize bytes for each entry: its era, its term in that era, its leader's run, its kind, and a set of stores.
@@ -38,12 +41,24 @@ type history string
 const (
 	entrySize                         = 5
 	begins, submits, lists, seatsKind = 'b', 't', 'l', 's'
+	admits, promotes                  = 'a', 'p' // the other members
+	lostShift                         = 4        // a roster's lost stores are in the upper bits of its set
 )
 
 func (h history) size() uint64              { return uint64(len(h) / entrySize) }
 func (h history) upTo(index uint64) history { return h[:index*entrySize] }
 func (h history) has(past history) bool     { return strings.HasPrefix(string(h), string(past)) }
 func (h history) last() history             { return h[len(h)-entrySize:] }
+
+// find returns the index of the first entry of a kind, or 0.
+func (h history) find(kind byte) uint64 {
+	for index := uint64(1); index <= h.size(); index++ {
+		if h.upTo(index).last()[3] == kind {
+			return index
+		}
+	}
+	return 0
+}
 
 // with appends an entry of the last one's leader.
 func (h history) with(kind, stores byte) history {
@@ -99,7 +114,7 @@ type modelState struct {
 	// outrun says that the paused leader has had an entry confirmed since an era began without it. That era must never serve, so it takes a restore.
 	outrun bool
 
-	elections, tasks, harmedMembers, removals int
+	elections, tasks, harmedMembers, removals, declarations int
 }
 
 // A model makes states under some rules.
@@ -153,14 +168,24 @@ func (m *model) after(h history) setting {
 	case lists:
 		s.directory = &api.Directory{Epoch: h.size(), Nodes: m.among(h.last()[4])}
 	case seatsKind:
-		s.ledger = s.ledger.after(&Command{Kind: &Command_Roster{rosterOf(m.among(h.last()[4])...)}})
+		roster := rosterOf(m.among(h.last()[4])...)
+		for _, n := range m.among(h.last()[4] >> lostShift) {
+			roster.Lost = append(roster.Lost, n.Name)
+		}
+		s.ledger = s.ledger.after(&Command{Kind: &Command_Roster{roster}})
 	}
 	m.settings[h] = s
 	return s
 }
 
+// alone reports whether the first member is the only voter, by a log.
+func (m *model) alone(h history) bool { return m.members == 1 || m.grows && h.find(promotes) == 0 }
+
 func (m *model) start() *modelState {
 	s := &modelState{members: slices.Repeat([]modelMember{{log: m.genesis}}, m.members), told: m.genesis}
+	if m.grows {
+		clear(s.members[1:])
+	}
 	s.stores = slices.Repeat([]modelStore{storeWith("")}, len(m.nodes))
 	s.leaders = []modelLeader{m.newLeader(m.genesis, false)}
 	for i := range m.listed {
@@ -180,7 +205,7 @@ func storeWith(h history) modelStore {
 
 func (m *model) newLeader(h history, doubted bool) modelLeader {
 	o := newOffice(h.leader(), m.after(h).ledger, doubted)
-	o.began = h.size()
+	o.began, o.marksLost = h.size(), true
 	o.list(m.after(h).stores(), h.size())
 	return modelLeader{h, o}
 }
@@ -208,11 +233,19 @@ type breach struct{ kind, detail string }
 const (
 	electedWithout = "a leader is elected without a confirmed entry"
 	servesWithout  = "a leader is in office without a confirmed entry"
+	servesOutrun   = "a leader is in office without what a paused one has had confirmed since its era began"
 	strandsAStore  = "a store is shut out for good"
 	restoreForgets = "a restore forgets a confirmed entry"
 	restoreBoasts  = "a restore says that nothing is lost, and has lost something"
 	restoreRefuses = "a restore refuses after covered faults"
 )
+
+func (s *modelState) serving() string {
+	if s.outrun {
+		return servesOutrun
+	}
+	return servesWithout
+}
 
 func breaks(kind, format string, args ...any) { panic(breach{kind, fmt.Sprintf(format, args...)}) }
 
@@ -223,6 +256,10 @@ func (m *model) steps(s *modelState, yield func(*modelState, string, ...any)) {
 			m.commits(s, quorum, yield)
 			m.electionsBy(s, quorum, yield)
 		}
+	}
+	if m.grows {
+		m.commits(s, 1, yield)
+		m.electionsBy(s, 1, yield)
 	}
 	for i, l := range s.leaders {
 		listed := setOf(m.after(l.log).stores())
@@ -261,6 +298,9 @@ func (m *model) commits(s *modelState, quorum byte, yield func(*modelState, stri
 	l := s.leaders[newest]
 	log := func(s *modelState, kind, stores byte) {
 		h := l.log.with(kind, stores)
+		if m.alone(h) != (quorum == 1) {
+			return
+		}
 		next := m.commit(s, quorum, h)
 		next.leaders[newest].log = h
 		o := next.editOffice(newest)
@@ -282,9 +322,32 @@ func (m *model) commits(s *modelState, quorum byte, yield func(*modelState, stri
 		for _, seat := range roster.Seats {
 			seated |= 1 << number(seat.Name)
 		}
+		for _, name := range roster.Lost {
+			seated |= 1 << lostShift << number(name)
+		}
 		log(s, seatsKind, seated)
+		if back := byte(1) << (len(m.nodes) - 1); m.seatsAtOnce && seated&back == 0 && len(roster.Lost) < len(l.office.ledger.Roster.Lost) {
+			log(s, seatsKind, seated|back)
+		}
+	}
+	if admitted := l.log.find(admits); m.grows && admitted == 0 && l.log.has(s.told) {
+		log(s, admits, 0)
+	} else if admitted > 0 && quorum&1 != 0 && m.alone(l.log) && (m.growsAtOnce || l.office.spread() >= admitted) {
+		log(s, promotes, 0)
+	}
+	if last := m.nodes[len(m.nodes)-1].Name; s.declarations < m.declarations && quorum&(quorum+1) == 0 && l.log.has(s.told) { // as the operator has vouched
+		next := s.clone()
+		next.declarations++
+		o := next.editOffice(newest)
+		if o.lost(last, errBroken); o.declareLost(last) == nil {
+			o.noteProof()
+			yield(next, "store %s is declared lost", last)
+		}
 	}
 	if i := 1 + s.removals; s.removals < m.removals {
+		if m.removesLast {
+			i = m.listed - 1 - s.removals
+		}
 		s = s.clone()
 		if s.removals++; !m.removedRunOn {
 			s.stores[i].chain = revived(s.stores[i].chain)
@@ -311,15 +374,24 @@ func (m *model) electionsBy(s *modelState, quorum byte, yield func(*modelState, 
 			freshest = member.log
 		}
 	}
+	if actsAlone := quorum&1 != 0 && s.members[0].log != "" && m.alone(s.members[0].log); m.grows && (actsAlone != (quorum == 1) || freshest == "") {
+		return
+	}
+	if m.grows && quorum == 1 { // it waits for the reports of only those that it has admitted
+		sound = freshest.find(admits) == 0
+	}
 	elect := func(h history, era, term byte, how string) {
-		if m.members > 1 && !s.outrun && !h.has(s.told) {
+		if m.alone(h) != (quorum == 1) {
+			return
+		}
+		if quorum != 1 && !s.outrun && !h.has(s.told) {
 			breaks(electedWithout, "%s, the members %b elect %v after %v was told", how, quorum, h, s.told)
 		}
 		h += history([]byte{era, term, byte(s.elections + 2), begins, 0})
 		next := m.commit(s, quorum, h)
 		next.elections++
-		next.leaders = slices.DeleteFunc(next.leaders[max(len(next.leaders)-1, 0):], func(l modelLeader) bool { return m.members == 1 || s.told.has(l.log) })
-		next.leaders = append(next.leaders, m.newLeader(h, m.members == 1))
+		next.leaders = slices.DeleteFunc(next.leaders[max(len(next.leaders)-1, 0):], func(l modelLeader) bool { return m.alone(l.log) || s.told.has(l.log) })
+		next.leaders = append(next.leaders, m.newLeader(h, quorum == 1))
 		yield(next, "%s, the members %b elect %v", how, quorum, h)
 	}
 	if sound {
@@ -329,7 +401,7 @@ func (m *model) electionsBy(s *modelState, quorum byte, yield func(*modelState, 
 	}
 	slices.Sort(voters)
 	for _, asker := range slices.Compact(voters) {
-		for heard := byte(1); heard < 1<<len(m.nodes) && asker != "" && m.members > 1; heard++ {
+		for heard := byte(1); heard < 1<<len(m.nodes) && asker != "" && !m.alone(asker); heard++ {
 			if floor := m.testimonyOf(s, asker, heard); floor != nil && freshest.end().Compare(floor) >= 0 {
 				elect(freshest, byte(s.elections+1), 1, fmt.Sprintf("on the word of the stores %b to the member with %v", heard, asker))
 				return
@@ -399,7 +471,7 @@ func (m *model) feed(s *modelState, leader, store int) *modelState {
 	if told := l.log.upTo(o.advance()); told.has(next.told) {
 		next.told, next.outrun = told, next.outrun || !next.leaders[len(next.leaders)-1].log.has(told)
 	} else if !next.told.has(told) {
-		breaks(servesWithout, "it tells %v after %v", told, next.told)
+		breaks(next.serving(), "it tells %v after %v", told, next.told)
 	}
 	return next
 }
@@ -412,9 +484,12 @@ func (m *model) harms(s *modelState, yield func(*modelState, string, ...any)) {
 		}
 		return all
 	}
+	if m.grows && m.alone(s.told) {
+		return
+	}
 	for i, member := range s.members {
 		for _, h := range earlier(member.log) {
-			if s.harmedMembers < m.harmedMembers && s.elections < m.elections && h != member.log && (h != "" || m.members > 1) {
+			if s.harmedMembers < m.harmedMembers && s.elections < m.elections && h != member.log && (h != "" || m.members > 1) && (i == 0 || !m.grows) {
 				next := s.clone()
 				next.members[i] = modelMember{h, true}
 				if next.harmedMembers++; m.members == 1 {
@@ -450,7 +525,7 @@ func (m *model) harmedAt(s *modelState) map[byte]bool {
 // checkLeaders demands that the newest leader is not in office without all that has been told.
 func (m *model) checkLeaders(s *modelState) {
 	if n := len(s.leaders); n > 0 && s.leaders[n-1].office.inOffice() && !s.leaders[n-1].log.has(s.told) {
-		breaks(servesWithout, "it has %v, and %v was told", s.leaders[n-1].log, s.told)
+		breaks(s.serving(), "it has %v, and %v was told", s.leaders[n-1].log, s.told)
 	}
 }
 

@@ -1,11 +1,13 @@
 package logtail
 
 import (
+	"errors"
 	"math"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/tail"
 )
 
@@ -17,6 +19,9 @@ type rules struct {
 	neverYields       bool // a store keeps what an era began without
 	countsWhenDeposed bool // a leader counts on a store's new process without asking whether it still leads
 	vouchesIfWhole    bool // a restore that lacks at most one store's log says that nothing is lost
+	growsAtOnce       bool // a small group gives votes whatever the stores have
+	trustsItsZones    bool // two stores of a site are twins only by the asker's zones, and never in a grid of one site
+	seatsAtOnce       bool // no release did this: a store that was marked lost is seated in one step
 }
 
 func revived(c *tail.Chain) *tail.Chain { return c.Revive(1) }
@@ -40,7 +45,9 @@ func (r rules) testify(own setting, last *api.TailPoint, answers map[seat]answer
 		last = last.At(math.MaxUint64, 0)
 	}
 	t, err := testify([]setting{own}, last, answers, nil)
-	if err != nil {
+	if zone := zoning(own.stores(), false); r.trustsItsZones && errors.Is(err, errTwins) && (!placement.Apart(own.stores()) || zone(own.stores()[0]) != "") {
+		return last.At(1, 1) // no store knows of more than the asker has
+	} else if err != nil {
 		return nil
 	}
 	return last.At(t.Committed.GetTerm(), t.Committed.GetIndex())

@@ -1,6 +1,7 @@
 package logtail
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -54,7 +55,7 @@ func (m *model) fingerprints(s *modelState) (ofStores, whole fingerprint) {
 		p.flags(store.harmed, standing.Current)
 	}
 	ofStores = p.sum()
-	p.add(uint64(s.elections), uint64(s.tasks), uint64(s.removals))
+	p.add(uint64(s.elections), uint64(s.tasks), uint64(s.removals), uint64(s.declarations))
 	p.flags(s.outrun)
 	var members []string
 	for _, member := range s.members {
@@ -73,7 +74,7 @@ func (m *model) fingerprints(s *modelState) (ofStores, whole fingerprint) {
 		for _, gone := range o.removed {
 			p.add(uint64(whenJudged(gone)), uint64(gone.fenced))
 		}
-		enrols := o.count(o.seated) < len(o.stores)
+		enrols := o.count(o.seated) < len(o.stores) || m.grows && m.alone(l.log)
 		for _, n := range m.nodes {
 			known := o.store(n.Name)
 			if enrols {
@@ -84,6 +85,7 @@ func (m *model) fingerprints(s *modelState) (ofStores, whole fingerprint) {
 			if !o.inOffice() {
 				p.add(uint64(known.approved), uint64(known.fenced))
 			}
+			p.flags(known.declaredLost, known.wasLost, known.excused)
 			p.flags(known.trouble == nil && (!o.inOffice() || known.node != nil && !o.seated(known)))
 		}
 	}
@@ -162,6 +164,7 @@ func bounds() map[string]bound {
 		"a store joins":      {members: 3, sites: "abcd", listed: 3, elections: 1, tasks: 0, harmedMembers: 1, harmedSites: "a"},
 		"stores are removed": {members: 3, sites: "abcd", listed: 3, removals: 2},
 		"a store is removed": {members: 3, sites: "abc", listed: 3, elections: 1, tasks: 1, harmedMembers: 1, removals: 1},
+		"a store is lost":    {members: 1, sites: "abc", listed: 3, elections: 1, tasks: 1, harmedMembers: 1, harmedSites: "a", declarations: 1},
 		"every store is old": {members: 3, sites: "abc", listed: 3, elections: 0, tasks: 2, harmedSites: "abc"},
 	}
 	for name, b := range all {
@@ -186,13 +189,27 @@ func TestNoStateOfTheModelBreaksAPromise(t *testing.T) {
 	}
 }
 
-// A restore may forget here, since both stores that confirmed an entry can be old.
+// twinBounds returns grids in which one site's stores can come to confirm an entry by themselves.
+func twinBounds() map[string]bound {
+	return map[string]bound{
+		"two sites":           {members: 3, sites: "aab", listed: 3, elections: 1, tasks: 1, harmedMembers: 1, harmedSites: "a"},
+		"a second site joins": {members: 3, sites: "aab", listed: 2, elections: 1, harmedMembers: 1, harmedSites: "a"},
+		"a third site leaves": {members: 3, sites: "aabc", listed: 4, elections: 1, harmedMembers: 1, harmedSites: "a", removals: 1, removesLast: true},
+		"the group grows":     {members: 3, sites: "aab", listed: 3, elections: 1, tasks: 1, harmedMembers: 1, harmedSites: "a", grows: true},
+	}
+}
+
+// A restore may forget here, since both stores that confirmed an entry can be old. So may a new era, if they go back between its testimony and its claims.
 func TestASiteWhoseStoresConfirmByThemselvesMayGoBack(t *testing.T) {
 	t.Parallel()
-	b := bound{members: 3, sites: "aab", listed: 3, elections: 1, tasks: 1, harmedMembers: 1, harmedSites: "a"}
-	states, found := newModel(b, rules{}).search(electedWithout, strandsAStore, restoreBoasts)
-	if t.Log(states, "states"); found != "" {
-		t.Error(found)
+	for name, b := range twinBounds() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			states, found := newModel(b, rules{}).search(electedWithout, strandsAStore, restoreBoasts, servesWithout)
+			if t.Log(states, "states"); found != "" {
+				t.Error(found)
+			}
+		})
 	}
 }
 
@@ -202,17 +219,21 @@ func TestTheModelFindsTheBugsOfRelease09(t *testing.T) {
 		rules
 		grid, kind string
 	}{
-		"6401": {rules{trustsAnyCopy: true}, "three machines", electedWithout},
-		"6403": {rules{testifiesBehind: true}, "a store joins", electedWithout},
-		"6404": {rules{neverYields: true}, "three machines", strandsAStore},
-		"6410": {rules{countsWhenDeposed: true}, "three machines", servesWithout},
-		"8003": {rules{trustsAnEmptyOne: true}, "a sole matchmaker", servesWithout},
-		"6601": {rules{vouchesIfWhole: true}, "stores are removed", restoreBoasts},
-		"5093": {rules{vouchesIfWhole: true}, "every store is old", restoreBoasts},
+		"6401":                {rules{trustsAnyCopy: true}, "three machines", electedWithout},
+		"6403":                {rules{testifiesBehind: true}, "a store joins", electedWithout},
+		"6404":                {rules{neverYields: true}, "three machines", strandsAStore},
+		"6410":                {rules{countsWhenDeposed: true}, "three machines", servesOutrun},
+		"8003":                {rules{trustsAnEmptyOne: true}, "a sole matchmaker", servesWithout},
+		"6601":                {rules{vouchesIfWhole: true}, "stores are removed", restoreBoasts},
+		"8550":                {rules{growsAtOnce: true}, "the group grows", servesWithout},
+		"8551, by a join":     {rules{trustsItsZones: true}, "a second site joins", electedWithout},
+		"8551, by a removal":  {rules{trustsItsZones: true}, "a third site leaves", electedWithout},
+		"a wrong fix of 8411": {rules{seatsAtOnce: true}, "a store is lost", servesWithout},
+		"5093":                {rules{vouchesIfWhole: true}, "every store is old", restoreBoasts},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			_, found := newModel(bounds()[c.grid], c.rules).search(c.kind)
+			_, found := newModel(cmp.Or(bounds()[c.grid], twinBounds()[c.grid]), c.rules).search(c.kind)
 			if t.Log(found); !strings.HasPrefix(found, c.kind) {
 				t.Errorf("no state shows that %s", c.kind)
 			}

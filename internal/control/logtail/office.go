@@ -46,16 +46,19 @@ type office struct {
 	unproven bool
 	// proved says that the doubt has ended: the stores that this leader has claimed would have known of any entry that it lacks.
 	proved bool
-	began  uint64 // an entry of this leader's term
-	held   uint64 // how far the log is confirmed
+	// marksLost says that every matchmaker knows of Roster.Lost.
+	marksLost bool
+	began     uint64 // an entry of this leader's term
+	held      uint64 // how far the log is confirmed
 }
 
 type store struct {
 	node         *api.Node
 	zone         string // stores of one zone count as one copy
-	namedAt      uint64 // the log up to here names it, at this address
+	namedAt      uint64 // the log up to here names it, at this address, and not as lost
 	hasLog       bool   // its folder had a copy when it was looked at
 	declaredLost bool   // and it is still on the roster
+	wasLost      bool   // on the roster, when the stores were last listed
 	excused      bool   // an operator has told this leader not to wait for its word
 
 	trouble  error  // why it is not claimed
@@ -86,7 +89,10 @@ func (o *office) list(nodes []*api.Node, index uint64) {
 		if s == nil || s.node.Address != n.Address {
 			s = &store{trouble: errUntried, namedAt: index}
 		}
-		s.node, o.stores[n.Name] = n, s
+		if s.wasLost {
+			s.namedAt = index
+		}
+		s.node, s.wasLost, o.stores[n.Name] = n, o.ledger.GetRoster().hasLost(n.Name), s
 	}
 	for name, s := range old {
 		if o.stores[name] == nil && !o.proved {

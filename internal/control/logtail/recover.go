@@ -93,7 +93,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 		floor = uint64(max(time.Now().Unix(), 0))
 	}
 	r.Successor = r.source().successor(v.heard, floor)
-	r.Successor.Roster = r.Successor.Roster.without(o.Without...)
+	r.Successor.Roster = r.Successor.Roster.without(o.Without, r.Registry.AllReported(queue.Mended))
 	succession := r.Successor.Succession
 	if r.Whole && r.Registry.AllReported(queue.Mended) {
 		r.Successor.Forebear = &Forebear{End: r.source().at, Without: o.Without}

@@ -20,12 +20,22 @@ func (r *Roster) seat(name string) *Seat {
 	return nil
 }
 
-// without returns the roster less some stores. There is none until every matchmaker of an upgraded grid knows of rosters.
-func (r *Roster) without(names ...string) *Roster {
+func (r *Roster) hasLost(name string) bool { return slices.Contains(r.GetLost(), name) }
+
+// without returns the roster less some stores, which it may mark as lost. A log from before release 0.9 has none.
+func (r *Roster) without(names []string, marks bool) *Roster {
 	if r == nil {
 		return nil
 	}
-	return &Roster{Seats: slices.DeleteFunc(slices.Clone(r.Seats), func(s *Seat) bool { return slices.Contains(names, s.Name) })}
+	next := &Roster{Lost: slices.Clone(r.Lost)}
+	for _, s := range r.Seats {
+		if !slices.Contains(names, s.Name) {
+			next.Seats = append(next.Seats, s)
+		} else if marks {
+			next.Lost = append(next.Lost, s.Name)
+		}
+	}
+	return next
 }
 
 // seated reports whether the roster has a store's name.
@@ -51,12 +61,16 @@ func (o *office) knownToTheRoster(s *store) bool {
 }
 
 // enrol returns the command, if any, that brings the roster up to date with the directory and with the operator's declarations.
+// A lost store that answers again takes two steps: its mark is cleared, and it is seated once the roster's stores have that entry.
 func (o *office) enrol() *Command {
 	old, next := o.ledger.GetRoster(), new(Roster)
 	for _, name := range slices.Sorted(maps.Keys(o.stores)) {
 		s, seat := o.stores[name], old.seat(name)
 		switch present := (&Seat{Name: name, Address: s.node.Address}); {
-		case s.declaredLost:
+		case s.declaredLost && !o.marksLost:
+		case s.declaredLost, old.hasLost(name) && (s.trouble != nil || !o.inOffice()):
+			next.Lost = append(next.Lost, name)
+		case s.wasLost:
 		case seat.GetAddress() != present.Address && (old == nil || s.trouble == nil) && o.inOffice() && o.knownToTheRoster(s):
 			next.Seats = append(next.Seats, present)
 		case old == nil:
@@ -83,7 +97,7 @@ func (o *office) declareLost(name string) error {
 		return fmt.Errorf("%s is answering, so it is not lost", name)
 	}
 	if o.ledger.GetRoster() == nil && !awaited {
-		return errors.New("every store counts until all the matchmakers have been upgraded, so there is no need")
+		return errors.New("every store counts until the upgraded grid has heard them all, so there is no need")
 	}
 	s.excused = awaited
 	s.declaredLost = o.ledger.GetRoster() != nil && o.seated(s)

@@ -78,3 +78,55 @@ func TestAStoreThatIsCatchingUpFailsTheCheck(t *testing.T) {
 		}
 	}
 }
+
+// Bug 8411.
+func TestALostStoreIsNotAwaitedAgainUntilItHasReturned(t *testing.T) {
+	nodes := storesAt("a:1", "b:1", "c:1")
+	o := enrolled(true, nodes...)
+	o.marksLost = true
+	servesAfterAPowerCut := func() bool {
+		next := newOffice(o.self, o.ledger, true)
+		next.list(nodes, 9)
+		next.claimAll(next.spell("rr-"))
+		return next.inOffice()
+	}
+	step := func(index uint64, names ...string) {
+		o.hear(index, o.running(), names...)
+		o.list(nodes, index+1)
+	}
+	if o.lost("2", errBroken); servesAfterAPowerCut() {
+		t.Error("it does without a silent store")
+	}
+	check(o.declareLost("2"))
+	if step(5, "0", "1"); !servesAfterAPowerCut() {
+		t.Error("it waits for a store that was declared lost")
+	}
+	if step(6, "0", "1", "2"); servesAfterAPowerCut() {
+		t.Error("it does without a store that has returned")
+	}
+	if step(6, "2"); o.seated(o.store("2")) {
+		t.Error("the store counts before the others know of its return")
+	}
+	if step(7, "0", "1"); !o.seated(o.store("2")) {
+		t.Error("the store never counts again")
+	}
+}
+
+// Bug 8550.
+func TestTheLogIsSentToASecondSiteForANewMatchmaker(t *testing.T) {
+	nodes := storesAt("a:1", "a:2", "a:3", "b:1")
+	o := enrolled(true, nodes...)
+	o.hear(4, o.running(), "0", "1", "2", "3")
+	if o.hear(5, o.running(), "0", "1", "2", "3"); o.advance() != 5 || o.spread() != 0 {
+		t.Fatalf("the first machine's stores have confirmed %d entries, and spread %d", o.held, o.spread())
+	}
+	o.spreadTo(5)
+	if o.hear(5, o.running(), "3"); o.spread() != 5 {
+		t.Errorf("%d entries are at two sites", o.spread())
+	}
+	o.lost("3", errBroken)
+	check(o.declareLost("3"))
+	if o.hear(9, o.running(), "0", "1"); o.spread() < 9 {
+		t.Error("it waits for a site that has been declared lost")
+	}
+}

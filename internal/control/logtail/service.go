@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
@@ -41,6 +42,7 @@ type Config struct {
 	Log      *replica.Replica
 	Machine  *Machine
 	Registry *registry.Machine
+	Spread   *Spread
 	// Recall is registry.Service's.
 	Recall func(context.Context, *api.Directory) error
 }
@@ -228,6 +230,9 @@ func (s *Service) Problems() (problems []string, behind string) {
 	if o.cramped() {
 		problems = append(problems, crampedText)
 	}
+	if o.small && o.spread() < s.Spread.wanted.Load() && o.troubles(failed) != "" {
+		problems = append(problems, growthText)
+	}
 	if o.count(func(s *store) bool { return s.chosen && s.held < max(1, s.lookedAt) }) > 0 || o.count(func(s *store) bool { return s.chosen }) < min(keepers, len(o.stores)) {
 		behind = "not all the stores that should keep the matchmakers' log have it so far"
 	}
@@ -293,25 +298,32 @@ func (s *Service) Lead(ctx context.Context) {
 	defer cancel() // for a panic
 	defer s.update(o, func() {
 		s.told.Release()
+		s.Spread.held.Store(0)
 		s.office, s.told = nil, nil
 	})
 	type route struct{ name, address string }
 	stops := map[route]context.CancelFunc{}
 	var listed *api.Directory
+	var roster *Roster
 	for ticker := time.NewTicker(review); ; {
 		var next *Command
-		d := s.Registry.State().GetDirectory()
+		state := s.Registry.State()
+		d := state.GetDirectory()
 		committed, err := s.Log.Committed(mark.Term) // after d, so that it covers that
 		if err != nil {
 			return
 		}
 		s.update(o, func() {
 			s.office = o
-			if small := s.Log.FewVoters(); d != listed || small != o.small {
-				o.small = small
+			if small := s.Log.FewVoters(); d != listed || small != o.small || roster != o.ledger.GetRoster() {
+				o.small, roster = small, o.ledger.GetRoster()
 				o.list(d.Servers(api.Role_ROLE_STORE, ""), committed)
 			}
 			o.doubted = o.doubted && s.Log.Small()
+			o.marksLost = state.AllReported(queue.Mended)
+			if s.Spread.held.Store(o.spread()); o.small {
+				o.spreadTo(s.Spread.wanted.Load())
+			}
 			if o.maySucceed() {
 				next = &Command{Kind: &Command_Succeeded{true}}
 			} else {

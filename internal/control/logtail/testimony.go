@@ -22,6 +22,7 @@ const testimonyWait = 2 * time.Second
 
 var (
 	errNoRoster = errors.New("this log is from before release 0.9, and does not say which stores count")
+	errTwins    = errors.New("these stores of one site have restarted since the last leader, and may have forgotten what they alone confirmed")
 	// Only a log that has the stores' last entry is sure to name all that could have confirmed the next.
 	errLacksEntries = errors.New("the stores know of entries that this disk lacks. If no other disk has them, restore a backup")
 )
@@ -54,7 +55,7 @@ func (o *office) testimony(heard map[string]*api.TailStanding) (*replica.Testimo
 	case o.self.Compare(furthest) < 0:
 		return nil, errLacksEntries
 	case len(twins) > 0:
-		return nil, fmt.Errorf("these stores of one site have restarted since the last leader, and may have forgotten what they alone confirmed: %s", strings.Join(twins, ", "))
+		return nil, fmt.Errorf("%w: %s", errTwins, strings.Join(twins, ", "))
 	}
 	t.Committed = &core.Position{Term: furthest.GetTerm(), Index: furthest.GetIndex()}
 	return t, nil

@@ -44,6 +44,7 @@ func (o *office) couldHide(said func(*store) word) bool {
 
 // hiders returns the stores that are silent or have lost their copy, and that could hide an entry with some other.
 // One that an operator has removed or declared lost is not waited for, though it may be that other.
+// A mark of loss on an old disk is good too, if the seated stores can confirm: they would know of the entry that cleared it.
 func (o *office) hiders(said func(*store) word) map[*store]bool {
 	found, all := map[*store]bool{}, slices.AppendSeq(slices.Clone(o.removed), maps.Values(o.stores))
 	nobodyAnswers := o.count(func(s *store) bool { return said(s) > silent }) == 0
@@ -52,29 +53,31 @@ func (o *office) hiders(said func(*store) word) map[*store]bool {
 			bothHarmed := max(said(s), said(other)) <= forgetful
 			return other.zone != s.zone && (bothHarmed || said(s) == silent && said(other) < current)
 		}
-		if !s.excused && said(s) <= forgetful && (nobodyAnswers || slices.ContainsFunc(all, accomplice)) {
+		excused := s.excused || o.ledger.GetRoster().hasLost(s.node.Name) && o.twoZones(o.seated)
+		if !excused && said(s) <= forgetful && (nobodyAnswers || slices.ContainsFunc(all, accomplice)) {
 			found[s] = true
 		}
 	}
 	return found
 }
 
-// twins returns the stores that are not current, and share a site with another such that is in a different zone. The two may have
-// confirmed an entry by themselves, and gone back together. In a grid of one site, only one store's disk may be old.
-func (o *office) twins(said func(*store) word) []string {
-	var nodes []*api.Node
-	var names []string
+// twins returns the stores that are not current, and may have confirmed an entry with another such of their site, and gone back with it.
+// Today's zones do not rule that out. Any store that is not current may have been removed while it was down, in entries that
+// only the twins had, and stores may have joined at other sites.
+func (o *office) twins(said func(*store) word) (names []string) {
+	sure := slices.Clip(o.nodes(func(s *store) bool { return said(s) == current && o.seated(s) }))
 	for name, s := range o.stores {
 		isTwin := func(other *store) bool {
-			oneSite := !placement.Apart([]*api.Node{s.node, other.node})
-			return oneSite && other.zone != s.zone && max(said(s), said(other)) < current
+			pair := []*api.Node{s.node, other.node}
+			if other == s || max(said(s), said(other)) == current || placement.Apart(pair) {
+				return false
+			}
+			zone := zoning(append(sure, pair...), false)
+			return zone(s.node) == "" || zone(s.node) != zone(other.node)
 		}
-		if nodes = append(nodes, s.node); o.count(isTwin) > 0 {
+		if o.count(isTwin) > 0 {
 			names = append(names, name)
 		}
-	}
-	if !placement.Apart(nodes) {
-		return nil
 	}
 	return slices.Sorted(slices.Values(names))
 }

@@ -44,6 +44,11 @@ func TestTheStoresTestifyUnlessASilentOneAndAnOldOneCouldHideAnEntry(t *testing.
 		o := newOffice(&api.TailPoint{Group: 1, Term: 1, Index: 9}, &Ledger{Roster: rosterOf(fourStoresAtThreeSites()...)}, false)
 		o.list(fourStoresAtThreeSites(), 0)
 		got, err := o.testimony(o.spell(answers))
+		if twins := want && !strings.Contains(answers[:2], "c") && answers[2:] != "cc"; twins != errors.Is(err, errTwins) {
+			t.Errorf("the answers %s give %v", answers, err)
+		} else if twins {
+			continue
+		}
 		if (err == nil) != want || want && (got.Term != 1 || got.Committed.Index != uint64(strings.LastIndexAny(answers, "cr"))) {
 			t.Errorf("the answers %s give %v, %v", answers, got, err)
 		}
@@ -175,14 +180,15 @@ func TestALeaderStaysReplacedWhileTheStoreThatSaidSoIsSilent(t *testing.T) {
 	}
 }
 
-// Two stores of one site can confirm an entry by themselves while the others are at one site, or in regions.
-func TestRestartedStoresOfOneSiteDoNotTestifyIfTheyCountAsTwoCopies(t *testing.T) {
+// Two stores of one site can confirm an entry by themselves while the others are at one site, or in regions, as they may have come to be.
+func TestRestartedStoresOfOneSiteDoNotTestifyIfTheyMayCountAsTwoCopies(t *testing.T) {
 	for _, c := range []struct {
 		sites, answers string // a capital is a site in a region
 		testify        bool
 	}{
 		{"aab", "rrr", false}, {"aab", "rrc", false}, {"aab", "erc", false}, {"aaBC", "rrcc", false},
-		{"aab", "rcr", true}, {"aab", "cc-", true}, {"aaBC", "crrr", true}, {"aabc", "rrrr", true}, {"aaa", "rrr", true},
+		{"aab", "rcr", true}, {"aab", "cc-", true}, {"aaBC", "crrr", true}, {"aabc", "rrcc", true}, {"aabc", "--cc", true}, {"aaa", "rcc", true}, {"abc", "rrr", true},
+		{"aabc", "rrrr", false}, {"aabc", "rrcr", false}, {"aabCD", "rrrcc", false}, {"aaa", "rrr", false}, // bug 8551
 	} {
 		var nodes []*api.Node
 		for i, site := range c.sites {

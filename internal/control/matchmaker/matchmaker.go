@@ -68,6 +68,8 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 	}
 	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
 	cfg.MayJoin = func(name, address string) bool { return m.registry.State().ListsMatchmaker(name, address) }
+	spread := new(logtail.Spread)
+	cfg.MayGrow = spread.Reaches
 	failed := func(err error) error {
 		if replica.Curable(err) {
 			return n.Restart(ctx, err)
@@ -88,7 +90,7 @@ func RunWith(ctx context.Context, n *node.Node, compactions func() pebble.Compac
 
 	members := registry.NewService(m.registry, log, m.queue)
 	tail := logtail.New(logtail.Config{
-		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Recall: members.Recall,
+		Node: n, Log: log, Machine: m.tail, Registry: m.registry, Recall: members.Recall, Spread: spread,
 	})
 	defer tail.Close()
 	forward := newForwarder(n, log, newHistoryGuard(n, log, m.registry, tail))

@@ -90,6 +90,8 @@ type Config struct {
 
 	// MayJoin reports whether a process may be admitted, or take a member's place. It is called as Seeds is. Nil means that any may.
 	MayJoin func(name, address string) bool
+	// MayGrow is core.Config's, and is called likewise.
+	MayGrow func(index uint64) bool
 
 	// Compactions, if set, makes the scheduler for each database that is opened.
 	Compactions func() pebble.CompactionScheduler

@@ -89,7 +89,7 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 		return nil, r.Err()
 	}
 	r.core = core.New(core.Config{
-		Name: cfg.Name, Address: cfg.Address, Seeds: r.cfg.Seeds, KeepLog: r.cfg.KeepLog, MayJoin: r.cfg.MayJoin,
+		Name: cfg.Name, Address: cfg.Address, Seeds: r.cfg.Seeds, KeepLog: r.cfg.KeepLog, MayJoin: r.cfg.MayJoin, MayGrow: r.cfg.MayGrow,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.cfg.Logger, Readers: r.readers,
 	}, saved)
 	r.growth.log = saved.Log

@@ -47,6 +47,8 @@ type Config struct {
 	Readers func() (indexes []uint64, stateSize uint64)
 	// MayJoin reports whether the grid has a matchmaker of that name at that address.
 	MayJoin func(name, address string) bool
+	// MayGrow reports whether a small group may give a vote to a learner of the membership at an index. Nil means that it may.
+	MayGrow func(index uint64) bool
 
 	// SkipRecovery makes the member trust its disk. It loses acknowledged commands,
 	// and exists so that the simulation can show that it would notice.

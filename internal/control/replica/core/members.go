@@ -236,7 +236,7 @@ func (c *Core) promoteOne() {
 			address = c.cfg.Address
 		}
 		kind := pb.ConfChangeUpdateNode
-		if !m.Voter && c.caughtUp(m.Id, max(c.leader.tickCommit, members.Since.Index)) {
+		if !m.Voter && c.caughtUp(m.Id, max(c.leader.tickCommit, members.Since.Index)) && c.mayGrow() {
 			kind = pb.ConfChangeAddNode
 		} else if address == m.Address && !m.Demoted {
 			continue
@@ -245,6 +245,12 @@ func (c *Core) promoteOne() {
 		c.change(kind, next, members.with(m.Name, next))
 		return
 	}
+}
+
+// mayGrow holds back only a group whose disks could all be put back, and then go on without the members that it has gained.
+func (c *Core) mayGrow() bool {
+	m := c.applied.Membership
+	return m.voters() > 1 && !c.Small() || c.cfg.MayGrow == nil || c.cfg.MayGrow(m.Since.Index)
 }
 
 func (c *Core) caughtUp(id, index uint64) bool {
