@@ -179,11 +179,13 @@ func describeRestore(found *logtail.Recovered) string {
 		claim = "users have lost nothing, but the stores lack the last changes to the servers, keys or layout. " +
 			"Repeat any admin's command which said that a restore would forget it."
 	}
+	shown := restored + ". The stores that have run since the last leader show that " + claim + " That holds unless they were removed or declared lost after " +
+		time.UnixMilli(found.QuietMs).Format(time.DateTime+" MST") + ", when they last heard from it."
 	switch {
 	case found.Exact:
-		return restored + ". The stores that have run since the last leader show that " + claim
+		return shown
 	case found.Proven:
-		return restored + ". The stores that have run since the last leader show that " + claim + " As one is lost, ids skip ahead all the same."
+		return shown + " As one is lost, ids skip ahead all the same."
 	case found.Whole:
 		restored += ". Check that the grid's last work was then, since these stores are lost or have restarted, and may be on old folders: " + strings.Join(found.Unsure, ", ") + ". Ids skip ahead, so that none is given twice."
 		if found.LacksChanges {

@@ -95,13 +95,19 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 // PrepareCentre makes a grid of only matchmakers and stores, and starts none of them.
 func PrepareCentre(t testing.TB, matchmakers, stores int) *Grid {
 	t.Helper()
+	return PrepareSites(t, matchmakers, "0123456789"[:stores])
+}
+
+// PrepareSites is PrepareCentre with a store for each letter, which names its site.
+func PrepareSites(t testing.TB, matchmakers int, sites string) *Grid {
+	t.Helper()
 	g := &Grid{t: t, program: Build(t), Work: t.TempDir()}
 	spec := localgrid.Spec{Layout: new(api.Layout), Program: []string{g.program}}
 	for i := range matchmakers {
 		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("matchmaker-", i), Role: "matchmaker"})
 	}
-	for i := range stores {
-		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("store-", i), Role: "store", Site: fmt.Sprint("central-", i)})
+	for i, site := range sites {
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("store-", i), Role: "store", Site: "central-" + string(site)})
 	}
 	var err error
 	if g.Grid, err = localgrid.Prepare(t.TempDir(), spec); err != nil {
