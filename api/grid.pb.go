@@ -2248,7 +2248,8 @@ type Identity struct {
 	Ca            []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`
 	PrivateKey    []byte                 `protobuf:"bytes,3,opt,name=private_key,json=privateKey,proto3" json:"private_key,omitempty"` // PKCS #8
 	Grant         *Grant                 `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
-	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"` // last in the file: the CRC-32 of the bytes before its tag; the first releases wrote none
+	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`                              // last in the file: the CRC-32 of the bytes before its tag; the first releases wrote none
+	EarlierTokens []string               `protobuf:"bytes,6,rep,name=earlier_tokens,json=earlierTokens,proto3" json:"earlier_tokens,omitempty"` // the grant's token as earlier keys signed it, newest first, for matchmakers that go back to a backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2316,6 +2317,13 @@ func (x *Identity) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Identity) GetEarlierTokens() []string {
+	if x != nil {
+		return x.EarlierTokens
+	}
+	return nil
 }
 
 // NodeStatus is what a server says of itself. It is never logged.
@@ -3978,14 +3986,15 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12 \n" +
 	"\x04keys\x18\x04 \x03(\v2\f.tess.v1.KeyR\x04keys\x120\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x14\n" +
-	"\x05token\x18\x06 \x01(\tR\x05token\"\x97\x01\n" +
+	"\x05token\x18\x06 \x01(\tR\x05token\"\xbe\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1f\n" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x9d\x06\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12%\n" +
+	"\x0eearlier_tokens\x18\x06 \x03(\tR\rearlierTokens\"\x9d\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +

@@ -43,12 +43,14 @@ Raft is reduced to writing a log to any majority. A disk may go back to any earl
 | A sole matchmaker | 12,035 |
 | Two stores are removed, and one joins; no election | 6,798 |
 | Five matchmakers, two of them old | 5,630 |
+| A store is declared lost, and returns | 122,350 |
+| Grids whose one site can confirm alone: two sites, a second joins, a third leaves, the group grows | 290,078 |
 | Every store is old; only the restore is judged | 2,968 |
 
-That takes about a minute of one core, with the searches for old bugs. With one more task allowed in each, 2.2 million states passed in under six minutes on three cores.
+That takes about three minutes of one core, with the searches for old bugs. With one more task allowed in each, 2.2 million states passed in under six minutes on three cores.
 
 We ran it once on the code of 0.9.0 itself, with a small adapter. It found a breach of each kind: a leader elected or in office without a confirmed entry, a store shut out, and a restore that boasts.
-In the project, a switch puts each of six old rules back, and the search must find that rule's bug.
+In the project, a switch puts each of eight old rules back, and the search must find that rule's bug.
 
 Its first run on our fix failed, three times over:
 
@@ -64,7 +66,5 @@ It does not have entries that are not committed, a second fault after repair, wh
 - A grid of one or two matchmakers waits likewise if it restarts together with a store while another is silent, or if two stores are empty.
 - A claim waits for one round of heartbeats, beside the store's own sync.
 - A restore after the stores have restarted, or with `--without`, skips ids, and gives up what is left of the seeds that are counted for the whole grid. It waits up to 3 s for servers that hang, and testimony up to 2 s.
-- Two stores of one site that can confirm an entry by themselves must not both have restarted, or testimony waits ([8412](bugs/8412-old-site-of-two-stores.md)).
-- A restore that skips seeds leaves each user none to spare (8410), and a small grid forgets at each start that it was told not to wait for a store (8411). Both are open.
-  Seeds left spare would be given again after a second restore from the same old folders. A store that returns is seated with no new word from the others, so an old disk's roster cannot excuse it.
-  It could, if the roster marked lost stores, and two others had to hold the entry that clears the mark. That has not been built.
+- Two stores of one site must not both have restarted, or testimony waits, unless the current stores show that the two cannot have confirmed anything alone ([8412](bugs/8412-old-site-of-two-stores.md), [8551](bugs/8550-8551-a-site-goes-back.md)).
+- A restore that skips seeds leaves each user none to spare ([8410](bugs/8410-seeds-after-a-restore.md)).

@@ -91,6 +91,30 @@ func TestAStoreThatJoinedAfterTheBackupOutlivesItsRetiredKey(t *testing.T) {
 	g.Eventually("it is back", lateIsUp)
 }
 
+// Bug 8203.
+func TestServersReturnToABackupFromBetweenTwoRotations(t *testing.T) {
+	t.Parallel()
+	g := gridtest.PrepareCentre(t, 1, 2)
+	startAll(t, g)
+	g.Run("submit", "--", "true")
+	retireKey(g)
+	g.Run("admin", "backup", "b")
+	g.Run("admin", "key", "rotate")
+	hasKeys := func(ids ...uint32) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(named(g, "store"), func(name string) bool {
+				return !slices.Equal(node.SavedDirectory(g.Process(name).Dir).GetKeyIds(), ids)
+			})
+		}
+	}
+	g.Eventually("the stores have the third key", hasKeys(3, 2))
+	g.Kill("store-0")
+	startNodes(t, g, "store-0") // which then has only what it has saved
+	restoreWithNewAdmin(t, g, named(g, "matchmaker"))
+	startNodes(t, g, "matchmaker-0")
+	g.Eventually("the stores have joined again", hasKeys(2))
+}
+
 // backUpAndRetire writes the backup b, and then retires its only key.
 func backUpAndRetire(g *gridtest.Grid) {
 	g.Run("admin", "backup", "b")

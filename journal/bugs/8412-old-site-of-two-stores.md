@@ -7,8 +7,8 @@ The site's stores and a second matchmaker went back to a snapshot. The two match
 
 **Cause.** In such a grid each of the two stores is a zone, so that they can confirm an entry by themselves. Testimony allowed for one old zone, but the promises allow for one old site.
 
-**Fix.** Testimony is refused if two stores of one site are in different zones, and neither is current. A grid whose stores are all at one site is as before.
+**Fix.** Testimony is refused if two stores of one site are in different zones, and neither is current. A grid whose stores are all at one site was as before, until [8551](8550-8551-a-site-goes-back.md).
 
-**Tests.** `TestRestartedStoresOfOneSiteDoNotTestifyIfTheyCountAsTwoCopies`, and `TestASiteWhoseStoresConfirmByThemselvesMayGoBack`, which searches the model of such a grid.
+**Tests.** `TestRestartedStoresOfOneSiteDoNotTestifyIfTheyMayCountAsTwoCopies`, and `TestASiteWhoseStoresConfirmByThemselvesMayGoBack`, which searches the model of such a grid.
 
 **Cost.** After a full stop of such a grid from which a matchmaker does not return, the others wait for `tess admin quorum lost`.

@@ -38,11 +38,18 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	req.Folder = n.FolderNow()
 	req.Denials = n.Denials()
 	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
+	for _, token := range n.earlierTokens() {
+		if !refusesKey(err) {
+			break
+		}
+		if second, refusal := n.presenting(token).Join(ctx, req); !refusesKey(refusal) {
+			grant, err = second, refusal
+		}
+	}
 	if n.wantsInvitation(err) {
 		saved, offered := n.tokenClaims()
 		req.Fallback = fallback || saved.GetId() != offered.GetId() // one token may be signed with two keys
-		invited := dial.WithToken(n.Control.Transport, func() string { return n.invitation.Token })
-		switch second, refusal := api.NewGridClient(invited, dial.MatchmakerURL).Join(ctx, req); {
+		switch second, refusal := n.presenting(n.invitation.Token).Join(ctx, req); {
 		case refusal == nil:
 			grant, err = second, nil
 		case err == nil && dial.Final(refusal):
@@ -62,7 +69,34 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	if fallback && slices.EqualFunc(grant.GetKeys(), n.current.Load().identity.Grant.Keys, func(a, b *api.Key) bool { return proto.Equal(a, b) }) {
 		return nil // and it keeps its certificate, since the member that answered may have a wrong clock
 	}
-	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
+	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant, EarlierTokens: n.tokensBefore(grant.GetToken())})
+}
+
+func (n *Node) presenting(token string) api.GridClient {
+	return api.NewGridClient(dial.WithToken(n.Control.Transport, func() string { return token }), dial.MatchmakerURL)
+}
+
+// keysKept is how many rotations a restore may go back, and still know this node's token.
+const keysKept = 16
+
+func (n *Node) earlierTokens() []string {
+	if c := n.current.Load(); c != nil {
+		return c.identity.GetEarlierTokens()
+	}
+	return nil
+}
+
+// tokensBefore returns what is to be kept beside a new grant's token: the same one under other keys.
+func (n *Node) tokensBefore(token string) (kept []string) {
+	next, _ := auth.Peek(token)
+	keys := []uint32{auth.KeyID(token)}
+	for _, old := range append([]string{n.controlToken()}, n.earlierTokens()...) {
+		claims, _ := auth.Peek(old)
+		if key := auth.KeyID(old); claims.GetId() == next.GetId() && !slices.Contains(keys, key) && len(kept) < keysKept {
+			kept, keys = append(kept, old), append(keys, key)
+		}
+	}
+	return kept
 }
 
 // Denials returns what the node's directory refuses, or nil if it has none.
@@ -93,6 +127,11 @@ func (n *Node) wantsInvitation(answer error) bool {
 	case connect.CodeOf(answer) == connect.CodePermissionDenied: // a matchmaker that was put out has no place in the group for its folder
 		return n.Role != api.Role_ROLE_MATCHMAKER
 	}
+	return refusesKey(answer)
+}
+
+// refusesKey reports whether the leader might take the same token under another key.
+func refusesKey(answer error) bool {
 	return connect.CodeOf(answer) == connect.CodeUnauthenticated || lacksKey(answer)
 }
 
