@@ -1,12 +1,11 @@
 // Package archive moves the records of ended tasks' jobs from the replicated state to the stores, and reads them back.
-// The rules are in the queue's archive.go. A volume is one object with one member: its JobRecords, compressed, and then sealed,
+// The rules are in the queue's archive.go. A volume is an object (and its spare) with one member: its JobRecords, compressed, and then sealed,
 // since the stores and those who may read the task's outputs could otherwise read its jobs' arguments and variables.
 package archive
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -20,10 +19,8 @@ import (
 	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/crash"
 	"example.org/tess/internal/platform/node"
 )
@@ -63,7 +60,7 @@ func (a *Archive) after() time.Duration {
 
 // Lead archives what is due, from time to time, until ctx ends.
 func (a *Archive) Lead(ctx context.Context) {
-	for from := uint64(0); ctx.Err() == nil; {
+	for from, mended := uint64(0), uint64(0); ctx.Err() == nil; {
 		began := time.Now()
 		due, below, err := a.find(from)
 		// A search reads the tasks since the oldest that is open, so the rest bounds its share of the leader's time.
@@ -78,6 +75,9 @@ func (a *Archive) Lead(ctx context.Context) {
 			a.node.Log.Warn("could not archive the records of old jobs; will try again", "error", err)
 		}
 		from = 0
+		if mended, err = a.mendSome(ctx, mended); err != nil && ctx.Err() == nil {
+			a.node.Log.Warn("could not write a spare of old jobs' records; will try again", "error", err)
+		}
 		for ended := time.Now(); time.Since(ended) < max(min(a.node.Directory().Lease(), a.after()), least); { // the settings may change meanwhile
 			select {
 			case <-time.After(time.Second):
@@ -145,7 +145,7 @@ func (a *Archive) move(ctx context.Context, task uint64) error {
 	return ctx.Err()
 }
 
-// store completes a volume, under a name that no other leader will give.
+// store completes a volume.
 func (a *Archive) store(ctx context.Context, task uint64, records *queue.JobRecords, volume *queue.Volume) (err error) {
 	if err := volume.NoteHomes(records, placement.Home); err != nil {
 		return err
@@ -154,16 +154,14 @@ func (a *Archive) store(ctx context.Context, task uint64, records *queue.JobReco
 	if sealed, volume.Key, err = pack(records); err != nil {
 		return err
 	}
-	p, err := parcel.New([]parcel.Source{parcel.Bytes(member, sealed)}, nil)
-	if err != nil {
-		return err
-	}
-	object := api.TaskObjects(task) + Prefix + rand.Text() + "/"
-	if volume.Stored, err = a.stores.Put(ctx, a.node.Keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: object}), object, p); err != nil {
-		return err
-	}
-	if a.copies.Check(ctx, []*api.Stored{volume.GetStored()})[0] != receipts.Kept { // as for a commit
-		return fmt.Errorf("the stores have too few copies of %s", object)
+	object := newName(a.node.Directory(), task)
+	for _, object := range []string{twin(object), object} {
+		if volume.Stored, err = a.put(ctx, object, sealed); err != nil {
+			return err
+		}
+		if a.copies.Check(ctx, []*api.Stored{volume.GetStored()})[0] != receipts.Kept { // as for a commit
+			return fmt.Errorf("the stores have too few copies of %s", object)
+		}
 	}
 	volume.Stored.Receipts = nil
 	return nil

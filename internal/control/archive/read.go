@@ -9,12 +9,10 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -55,14 +53,13 @@ func (a *Archive) Glance(log *replica.Replica, fn func(pebble.Reader) error) err
 
 func (a *Archive) fetch(volume *queue.Volume) (*queue.JobRecords, error) {
 	stored := volume.GetStored()
-	capability := a.node.Keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: stored.GetObject()})
-	contents, err := a.stores.Contents(a.running, capability, stored, member)
+	sealed, err := a.getEither(a.running, stored)
 	if errors.Is(err, storeclient.ErrGone) {
 		return nil, record.Refuse(record.ErrTooEarly, "none has them now, so they were removed before a restore, or lost: %v", err)
 	} else if err != nil {
 		return nil, err
 	}
-	records, err := unpack(contents[member], volume.GetKey())
+	records, err := unpack(sealed, volume.GetKey())
 	if err == nil {
 		a.cache.put(stored.GetObject(), records)
 	}

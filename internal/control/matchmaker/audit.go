@@ -163,6 +163,9 @@ func (a *auditor) round(ctx context.Context, p storePoll, last *audit, forceWhol
 			a.node.Log.Error("no store has these objects", "objects", storeclient.Keys(ids))
 		}
 	}
+	if unmended := a.jobs.Mend(ctx, next.lost); unmended != nil && ctx.Err() == nil { // the next round sees what that has done
+		a.node.Log.Warn("cannot write old jobs' records from their spare", "error", unmended)
+	}
 	return next, whole, err
 }
 

@@ -393,6 +393,25 @@ func TestWhatFailedJobsLeaveOutIsKnownWithoutTheirVolume(t *testing.T) {
 	}
 }
 
+func TestEachVolumeIsVisitedOnceInALap(t *testing.T) {
+	m := newRuled(t)
+	for range 5 {
+		m.runAll(newInfo("ada", 2))
+	}
+	m.archiveAll(1)
+	seen := map[string]int{}
+	for from, rounds := uint64(0), 0; from > 0 || rounds == 0; rounds++ {
+		var err error
+		from, err = EachVolume(m.db, from, 2, func(v *Volume) { seen[v.GetStored().GetObject()]++ })
+		m.check(err)
+	}
+	for object := range m.stores {
+		if seen[object] != 1 {
+			t.Errorf("%s was visited %d times", object, seen[object])
+		}
+	}
+}
+
 func TestAnOutputWhoseJobsRecordIsLost(t *testing.T) {
 	m := newRuled(t)
 	task := m.runAll(newInfo("ada", 1))

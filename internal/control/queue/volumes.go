@@ -80,6 +80,22 @@ func volumeOf(r pebble.Reader, task uint64, job uint32) (volume *Volume, err err
 	return volume, err
 }
 
+// EachVolume calls fn with the volumes of so many tasks, from one on. It returns the task to go on with, or 0 after the last.
+func EachVolume(r pebble.Reader, from uint64, tasks int, fn func(*Volume)) (next uint64, err error) {
+	err = record.Scan(r, infoKey(from), infoKey(math.MaxUint64), func(key record.Key, _ []byte) (bool, error) {
+		task := key.LastU64()
+		if tasks--; tasks < 0 {
+			next = task
+			return false, nil
+		}
+		return true, record.Each(r, volumeKeys(task), volumeKeys(task).End(), func(_ record.Key, v *Volume) (bool, error) {
+			fn(v)
+			return true, nil
+		})
+	})
+	return next, err
+}
+
 // archivedHistory returns a job's history as its volume has it, encoded.
 func (vs *volumes) archivedHistory(job uint32) ([]byte, error) {
 	records, err := vs.holding(job)
