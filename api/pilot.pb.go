@@ -2672,6 +2672,7 @@ type Seeds struct {
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	UserKey       uint64                 `protobuf:"fixed64,930,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"` // if set, they count in that user's own order of the numbers above SharedSeeds
+	LeftOut       uint64                 `protobuf:"varint,1010,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"` // with user_key: so many of the highest are not in that order, since release 0.8 gave them to ranges
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2723,6 +2724,13 @@ func (x *Seeds) GetFirst() uint64 {
 func (x *Seeds) GetUserKey() uint64 {
 	if x != nil {
 		return x.UserKey
+	}
+	return 0
+}
+
+func (x *Seeds) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
 	}
 	return 0
 }
@@ -4084,11 +4092,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\tSameSteps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"K\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"g\n" +
 	"\x05Seeds\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x1a\n" +
-	"\buser_key\x18\xa2\a \x01(\x06R\auserKey\"b\n" +
+	"\buser_key\x18\xa2\a \x01(\x06R\auserKey\x12\x1a\n" +
+	"\bleft_out\x18\xf2\a \x01(\x04R\aleftOut\"b\n" +
 	"\vNamedInputs\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x0e.tess.v1.InputR\x06inputs\x12\x17\n" +

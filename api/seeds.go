@@ -32,7 +32,12 @@ const (
 func (s *Seeds) Of(i int) uint64 {
 	n := s.GetFirst() + uint64(i)
 	if s.GetUserKey() != 0 {
-		n = SharedSeeds + shuffle(ownBase, s.GetUserKey(), n)
+		// To shuffle again what lands among those left out gives an order of the rest, which repeats nothing that earlier places gave with fewer left out.
+		own := OwnSeeds - s.GetLeftOut()
+		for n = shuffle(ownBase, s.GetUserKey(), n); n >= own && s.GetFirst()+uint64(i) < own; {
+			n = shuffle(ownBase, s.GetUserKey(), n)
+		}
+		n += SharedSeeds
 	}
 	return shuffle(seedBase, s.GetKey(), n) + 1
 }

@@ -66,7 +66,7 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 		return nil, nil, fmt.Errorf("the backup describes no grid: %w", err)
 	}
 	m := newMachines()
-	skipper := queue.Skipper{Queue: m.queue, Founded: founded, QuietMs: found.QuietMs, NewKey: rand.Uint64}
+	skipper := queue.Skipper{Queue: m.queue, Founded: founded, Proven: found.Proven, QuietMs: found.QuietMs, NewKey: rand.Uint64}
 	first := []replica.Command{{Tag: queue.Tag}, {Tag: registry.Tag}, found.Successor.Founding(), upgradeCommand()}
 	if !found.Exact {
 		if now := time.Now(); !now.After(founded) { // where no log shows how far the grid went, only the clock can bound that

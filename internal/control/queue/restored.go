@@ -78,6 +78,8 @@ type Skipper struct {
 	Founded time.Time
 	// Unsure is set if stores may have gone back to old folders, which look just like current ones. Every number that a user sees then moves too.
 	Unsure *Spent
+	// Proven says that the stores which have kept running show the state to be the newest, though one is lost.
+	Proven bool
 	// QuietMs is a time until which the state is known to have been the grid's, so that an idle grid does not skip its users' seeds for nothing.
 	QuietMs int64
 	NewKey  func() uint64
@@ -100,7 +102,7 @@ func (k Skipper) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) 
 	if k.QuietMs <= s.now { // a burst of seeds may have come back meanwhile
 		seedsJump.backupMs = min(jump.backupMs, uint64(s.now-k.QuietMs+seedRestMs))
 	}
-	s.skipSeeds(c, seedsJump)
+	s.skipSeeds(c, seedsJump, k.Proven)
 	s.skipNumbers(c, jump)
 	s.counters.Version = max(s.counters.Version, (&Command{Kind: &Command_Restored{c}}).format())
 	s.flush()
@@ -129,7 +131,7 @@ func (s *step) skipNumbers(c *Restored, jump jump) {
 // remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
 	jump := newJump(c.GetFoundedMs(), s.counters.GetNowMs(), s.now)
-	s.skipSeeds(c, jump)
+	s.skipSeeds(c, jump, false)
 	s.skipNumbers(c, jump)
 	if c.GetThorough() {
 		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them

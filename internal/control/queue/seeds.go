@@ -22,11 +22,15 @@ import (
 // they could have taken since the backup. To bound that, a user may take a burst at once, which comes back at a steady pace.
 // The invariant is that next plus spare rises by at most that pace, in any history that goes on from a backup. A restore keeps
 // it by leaving nothing spare, so a second restore from the same backup skips what the first one's history gave.
+//
+// Only a restore that has proved that it has the whole log leaves a tenth of what was spare. A seed that is spare may thus be
+// skipped, and a tenth of it be spare again, and so on. That is a ninth more in all, which every other restore adds to what it skips.
 
 const (
 	seedBurst  = 20_000_000
 	msPerSeed  = 20 // which is 4 million a day
 	seedRestMs = seedBurst * msPerSeed
+	keptShare  = 10
 )
 
 // spare is how many the user may take at once.
@@ -47,6 +51,14 @@ func (s *step) sharesSeeds(seal *Seal) bool {
 	return s.counters.GetSeeds().GetFirst()+seal.GetSeeds() <= api.SharedSeeds
 }
 
+// oldRangeSeeds counts the highest seeds, which release 0.8 set aside for tasks that go by entries. No more than half of a user's own are given up for that.
+func (s *step) oldRangeSeeds() uint64 {
+	if s.format < formatPast09 {
+		return 0
+	}
+	return min(s.counters.GetRangeSeeds().GetFirst(), api.OwnSeeds/2)
+}
+
 // checkSeeds must pass before giveSeeds.
 func (s *step) checkSeeds(user string, seal *Seal) error {
 	count := seal.GetSeeds()
@@ -54,10 +66,10 @@ func (s *step) checkSeeds(user string, seal *Seal) error {
 		return nil
 	}
 	const fewer = "with --entries, lower --seeds-per-file"
-	switch a := s.seedAccount(user); {
-	case a.GetNext()+count > api.OwnSeeds:
+	switch a, own := s.seedAccount(user), api.OwnSeeds-s.oldRangeSeeds(); {
+	case a.GetNext()+count > own:
 		return record.Refuse(record.ErrInvalid, "the task needs %d seeds, and %s has only %d left that have never been given: %s, or give seeds of your own with --each seed=...",
-			count, user, api.OwnSeeds-min(a.GetNext(), api.OwnSeeds), fewer)
+			count, user, own-min(a.GetNext(), own), fewer)
 	case count > seedBurst:
 		return record.Refuse(record.ErrInvalid, "the task needs %d seeds, and one may have %d: split it, or %s", count, seedBurst, fewer)
 	case count > a.spare(s.age):
@@ -83,10 +95,14 @@ func (s *step) giveSeeds(info *Info, seal *Seal) {
 		return
 	}
 	a := s.seedAccount(info.GetUser())
-	info.Seeds = &api.Seeds{Key: key, UserKey: SeedsKey([]byte(info.GetUser())), First: a.GetNext()}
+	info.Seeds = &api.Seeds{Key: key, UserKey: SeedsKey([]byte(info.GetUser())), First: a.GetNext(), LeftOut: s.oldRangeSeeds()}
 	s.Put(seedKeys().Text(info.GetUser()), &SeedAccount{Next: a.GetNext() + count, RestedAge: max(a.GetRestedAge(), s.age) + int64(count)*msPerSeed})
-	if needs := info.GetSpec().GetNeeds(); needs != nil && !slices.Contains(needs.GetTags(), api.RuledTag) { // an older pilot would ignore the user's key
-		needs.Tags = append(needs.Tags, api.RuledTag)
+	tag := api.RuledTag // an older pilot would ignore the user's key
+	if info.Seeds.LeftOut > 0 {
+		tag = api.ComparedTag
+	}
+	if needs := info.GetSpec().GetNeeds(); needs != nil && !slices.Contains(needs.GetTags(), tag) {
+		needs.Tags = append(needs.Tags, tag)
 	}
 }
 
@@ -97,7 +113,7 @@ func SeedsKey(identity []byte) uint64 {
 }
 
 // skipSeeds passes over all that may have been given since a backup.
-func (s *step) skipSeeds(c *Restored, j jump) {
+func (s *step) skipSeeds(c *Restored, j jump, proven bool) {
 	if c.GetClosesSharedSeeds() {
 		s.counters.Seeds = &api.Seeds{Key: s.counters.GetSeeds().GetKey(), First: api.SharedSeeds}
 	} else {
@@ -112,7 +128,12 @@ func (s *step) skipSeeds(c *Restored, j jump) {
 		sinceMs = j.gridMs - min(j.gridMs, headStartMs)
 	}
 	skip := func(a *SeedAccount) *SeedAccount {
-		return &SeedAccount{Next: a.GetNext() + a.spare(s.counters.GetAge()) + sinceMs/msPerSeed + 1, RestedAge: s.age + seedRestMs}
+		spare := a.spare(s.counters.GetAge())
+		taken := spare + sinceMs/msPerSeed + 1
+		if proven {
+			return &SeedAccount{Next: a.GetNext() + taken, RestedAge: s.age + seedRestMs - int64(spare/keptShare)*msPerSeed}
+		}
+		return &SeedAccount{Next: a.GetNext() + taken + taken/(keptShare-1) + 1, RestedAge: s.age + seedRestMs}
 	}
 	s.counters.FirstSeeds = skip(s.counters.GetFirstSeeds())
 	var keys []record.Key
@@ -158,7 +179,10 @@ func (i *Info) SeedsOf(job uint32) *api.Seeds {
 	if i.GetSeedsPerJob() == 0 {
 		return nil
 	}
-	return &api.Seeds{Key: i.GetSeeds().GetKey(), UserKey: i.GetSeeds().GetUserKey(), First: i.GetSeeds().GetFirst() + uint64(job)*uint64(i.GetSeedsPerJob())}
+	return &api.Seeds{
+		Key: i.GetSeeds().GetKey(), UserKey: i.GetSeeds().GetUserKey(), LeftOut: i.GetSeeds().GetLeftOut(),
+		First: i.GetSeeds().GetFirst() + uint64(job)*uint64(i.GetSeedsPerJob()),
+	}
 }
 
 // mostListedSeeds bounds the time and memory that listing one job takes. The limits allow a job a hundred times as many.

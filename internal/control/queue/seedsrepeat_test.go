@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // seeded submits a task of one job with so many seeds.
@@ -19,7 +22,8 @@ func (m *member) seeded(user string, count uint64) (*api.Seeds, error) {
 		return nil, result.Err
 	}
 	info = m.job(result.ID, 0).Task.Info
-	if own := info.GetSeeds().GetUserKey() != 0; own != slices.Contains(info.GetSpec().GetNeeds().GetTags(), api.RuledTag) {
+	tag := map[bool]string{false: api.RuledTag, true: api.ComparedTag}[info.GetSeeds().GetLeftOut() > 0]
+	if own := info.GetSeeds().GetUserKey() != 0; own != slices.Contains(info.GetSpec().GetNeeds().GetTags(), tag) {
 		m.check(errors.New("only a task with its user's own seeds needs a pilot that knows them"))
 	}
 	return info.SeedsOf(0), nil
@@ -109,6 +113,96 @@ func TestNoSeedIsGivenTwiceHoweverOftenABackupIsRestored(t *testing.T) {
 			}
 		}
 	}
+}
+
+// skipAsARestore does what one does that seems to have the whole log.
+func (m *member) skipAsARestore(proven bool) {
+	m.restart()
+	b := m.db.NewIndexedBatch()
+	defer b.Close()
+	_, err := Skipper{Queue: m.q, Unsure: &Spent{Ruled: true}, Proven: proven, NewKey: func() uint64 { return 1 }}.Apply(b, m.now, nil)
+	m.check(errors.Join(err, b.Commit(nil)))
+	m.restart()
+}
+
+// Bug 8410. The lost history has had several such restores, after each of which its user took all that she could.
+func TestARestoreWithProofLeavesSeedsThatNoOtherRestoreGivesAgain(t *testing.T) {
+	found := func() *member {
+		m := newMember(t)
+		_, err := m.seeded("ada", 1)
+		m.check(err)
+		return m
+	}
+	for _, restores := range []int{1, 6} {
+		lost, began := found(), found().now
+		for range restores {
+			lost.pass(time.Minute)
+			lost.skipAsARestore(true)
+		}
+		var had uint64
+		for count := uint64(1 << 24); count > 0; count /= 2 {
+			if seeds, err := lost.seeded("ada", count); err == nil {
+				had = seeds.GetFirst() + count
+			} else if restores == 1 && count == 1<<20 && had == 0 {
+				t.Errorf("after one restore: %v", err)
+			}
+		}
+		m := found()
+		m.now = m.now.Add(lost.now.Sub(began))
+		m.skipAsARestore(false)
+		m.pass(time.Second)
+		if seeds, err := m.seeded("ada", 1); err != nil || had == 0 || seeds.GetFirst() < had {
+			t.Errorf("after %d restores she had seeds up to %d, and then gets %v: %v", restores, had, seeds, err)
+		}
+	}
+}
+
+// repeatsOfRelease08 counts those of a user's own seeds that release 0.8 had set aside for so many files.
+func repeatsOfRelease08(t *testing.T, files uint32) (repeats int) {
+	const steps = 20_000
+	m, old := newMember(t), newInfo("ada", files)
+	old.Seeds, old.SeedsPerJob, old.TakesRangeSeeds = &api.Seeds{Key: 7}, api.EntrySteps, true
+	m.check(m.do(submitCommand(&Submit{Info: old, Seal: &Seal{}})).Err)
+	_, err := m.seeded("bob", api.SharedSeeds)
+	m.check(err)
+	before, err := m.seeded("ada", steps) // as release 0.9 gave them
+	m.check(err)
+	mended := new(Command)
+	m.check(proto.Unmarshal(EncodeMended(), mended))
+	m.do(mended)
+	after, err := m.seeded("ada", steps)
+	m.check(err)
+
+	distinct := map[uint64]bool{}
+	for step := range steps {
+		distinct[before.Of(step)], distinct[after.Of(step)] = true, true
+	}
+	if len(distinct) != 2*steps {
+		t.Errorf("%d of her own seeds repeat", 2*steps-len(distinct))
+	}
+	clear(distinct)
+	for step := range steps {
+		distinct[after.Of(step)] = true
+	}
+	lowest := &api.Seeds{Key: 7, First: api.MaxSeed - uint64(files)*api.EntrySteps}
+	for step := range 500_000 {
+		if distinct[lowest.Of(step)] {
+			repeats++
+		}
+	}
+	return repeats
+}
+
+// Bug 8204.
+func TestAUsersOwnSeedsAreNotThoseThatRelease08GaveToRanges(t *testing.T) {
+	if repeats := repeatsOfRelease08(t, 20_000); repeats > 0 {
+		t.Errorf("%d are", repeats)
+	}
+}
+
+func TestAUsersOwnSeedsAfterRelease08HasSetMostOfThemAside(t *testing.T) {
+	repeats := repeatsOfRelease08(t, 50_000)
+	bugtest.Shows(t, repeats > 0, "8204: they repeat those of its ranges", repeats)
 }
 
 func TestTasksThatGoByEntriesShareNoSeedsAndSpareTheOthers(t *testing.T) {

@@ -65,7 +65,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	"AttemptID":   {told: "job", held: "task", ignored: "attempt piece handout"},
 	"Shown":       {always: "path env python_path other_path", held: "tree"}, // by its content
 	"NamedInputs": {always: "name inputs listed"},
-	"Seeds":       {always: "key first user_key"},
+	"Seeds":       {always: "key first user_key left_out"},
 	"Input":       {always: "file packs", ignored: "capability"},
 	"File":        {always: "path size hash", held: "id restore object", ignored: "adler32 origins stamps pinned other_names regions paths_at capability"},
 }
