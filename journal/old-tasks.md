@@ -73,7 +73,7 @@ Seven rules were taken out one at a time, and each made a test in `archive_test.
 
 ## What it costs
 
-- The records have the outputs' copies, and no longer the matchmakers' and the backups' too. Any one disk or site is still survived. But if all copies of a volume go, the outputs of up to 5,000 jobs cannot be found, though most may still be on the stores.
+- The records have the outputs' copies, and no longer the matchmakers' and the backups' too. Any one disk or site is still survived. But if all copies of a volume go, and those of [its spare](bugs/5402-lost-records-hide-outputs.md), the outputs of up to 5,000 jobs cannot be found, though most may still be on the stores.
 - A backup that is restored without the stores' log lists an old task that was removed since, but not its jobs.
 - The leader's comparison of the log with the stores, which follows the change of two stores at once, now fetches every volume, one at a time.
 - A cancelled attempt's logs, or a handout's usage, are dropped if they first arrive after the move.

@@ -40,7 +40,7 @@ A faster pace shortens that wait and uses up more: at 50 a second, a backup of a
 To count them out, every map with a `chunk` would have to set aside a seed for each place at which a range might begin, used or not. At 10,000 a file that is the fault that this entry began with.
 A wider `chunk.seed` would break the documented uses, or be cut short in silence. So `chunk.rng` is new: a numpy generator from the task's key of 64 bits, the file's number and the first entry.
 
-Seeds that 0.8 gave to ranges lie in the users' own part, and may come again by chance once a grid has left the shared part.
+Seeds that 0.8 gave to ranges lie in the users' own part, and are [now left out of it](bugs/8204-seeds-of-0.8s-ranges.md), up to half.
 
 ## The record
 

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""The matchmaker's disk and one store's are lost, and the restore says that nothing is lost. A user then repeats her task, of 50,000 jobs with seeds.
-Right: it is accepted, as before the restore. CONTROL=1 keeps the store. REBOOT=1 only restarts the stores, as after a power cut."""
+"""The matchmaker's disk is lost in a power cut, which restarts the stores. After the restore a user repeats her task, of 50,000 jobs with seeds.
+Right: it is accepted, as before the restore. CONTROL=1 leaves the stores running."""
 
-import os
 import subprocess
 import time
 
@@ -15,21 +14,18 @@ def main():
         m0 = g.init()
         g.rest(pilots=0)
         time.sleep(5)
-        ann, stores, without = g.user("ann"), g.role("store"), []
+        ann, stores = g.user("ann"), g.role("store")
         task = ("submit", "--count", "50000", "--", "echo", "{seed}")
         ann.ok("cancel", ann.ok(*task).text)
         g.admin.ok("admin", "backup", g.work / "backup")
         m0.kill()
         m0.wipe()
-        if os.environ.get("REBOOT"):
+        if not CONTROL:
             for store in stores:
                 store.kill()
                 store.start()
-        elif not CONTROL:
-            stores[0].kill()
-            without = ["--without", stores[0].name]
         restore = ["tess", "admin", "restore", g.work / "backup", "--dir", m0.dir, "--name", m0.name]
-        subprocess.run([*restore, "--address", m0.address, *without], check=True)
+        subprocess.run([*restore, "--address", m0.address], check=True)
         m0.start()
         ann.ok("submit", "--", "true")
         time.sleep(3)
