@@ -12,26 +12,24 @@ import (
 	"strconv"
 	"syscall"
 	"time"
-
-	"example.org/tess/internal/platform/diskturns"
 )
 
 // directory goes through os.Root, which no path or symlink can leave. It opens
 // the root for each call, so that it follows a file system that is mounted again.
 type directory struct {
 	top   string
-	reads diskturns.Turns
+	calls *shares
 }
 
-// directoryReads only keeps the process alive. It is large because a file on tape holds its turn for minutes, and must hold up no other.
-const directoryReads = 2048
+// directoryCalls only keeps the process alive. It is large because a file on tape holds its turn for minutes, and must not hold up those in its folder.
+const directoryCalls = 4096
 
 func openDirectory(dir string) (backend, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	return directory{dir, make(diskturns.Turns, directoryReads)}, root.Close()
+	return directory{dir, newShares(directoryCalls)}, root.Close()
 }
 
 func classify(name string, err error) error {
@@ -50,10 +48,10 @@ func classify(name string, err error) error {
 }
 
 func (d directory) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
-	if err := d.reads.Take(ctx); err != nil {
+	if err := d.calls.take(ctx, name); err != nil {
 		return nil, 0, err
 	}
-	defer d.reads.Give()
+	defer d.calls.give(name)
 	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return nil, 0, err
@@ -71,7 +69,7 @@ func (d directory) Read(ctx context.Context, name string, offset, length int64) 
 	if err != nil {
 		return nil, 0, errors.Join(err, f.Close())
 	}
-	return readCloser{io.NewSectionReader(d.reads.ReaderAt(f), offset, length), f}, info.Size(), nil
+	return readCloser{io.NewSectionReader(sharedFile{ctx, d.calls, name, f}, offset, length), f}, info.Size(), nil
 }
 
 func (directory) Adler32(context.Context, string) (*uint32, error) { return nil, nil }
@@ -84,7 +82,11 @@ func (d directory) String() string { return d.top }
 
 func (d directory) volumes(context.Context, string, bool) ([]volume, error) { return []volume{d}, nil }
 
-func (d directory) entries(_ context.Context, folder string) (map[string]bool, error) {
+func (d directory) entries(ctx context.Context, folder string) (map[string]bool, error) {
+	if err := d.calls.take(ctx, folder); err != nil {
+		return nil, err
+	}
+	defer d.calls.give(folder)
 	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return nil, err
@@ -125,6 +127,10 @@ func timeText(t syscall.Timespec) string {
 }
 
 func (d directory) List(ctx context.Context, name string, found func(Entry) error) error {
+	if err := d.calls.take(ctx, name); err != nil {
+		return err
+	}
+	defer d.calls.give(name)
 	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return err

@@ -100,7 +100,9 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 // ask is do for a request that may be repeated. One refusal by a busy server would otherwise undo a whole listing.
 func (s *server) ask(ctx context.Context, method string, u *url.URL, header http.Header, content string) (*http.Response, error) {
 	for try := 1; ; try++ {
-		resp, err := s.do(ctx, method, u, header.Clone(), strings.NewReader(content))
+		resp, err := insist(ctx, func(ctx context.Context) (*http.Response, error) {
+			return s.do(ctx, method, u, header.Clone(), strings.NewReader(content))
+		})
 		if errors.Is(err, errHungUp) && try < mostTries {
 			continue
 		} else if err != nil || !busy(resp) || try == mostTries {
@@ -206,9 +208,18 @@ func httpStamp(etag, modified string) uint64 {
 }
 
 func (s *server) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
-	nothing := func() (io.ReadCloser, int64, error) {
+	resp, size, err := s.get(ctx, name, offset, length) //nolint:bodyclose // the transfer does
+	if err != nil {
+		return nil, 0, err
+	}
+	return &transfer{ctx: ctx, server: s, name: name, size: size, stamp: stampOf(resp), at: offset, end: min(offset+length, size), body: resp.Body}, size, nil
+}
+
+// get returns an answer that begins at offset and may end anywhere, and the file's size.
+func (s *server) get(ctx context.Context, name string, offset, length int64) (*http.Response, int64, error) {
+	nothing := func() (*http.Response, int64, error) {
 		file, _, err := s.head(ctx, name, false)
-		return http.NoBody, file.Size, err
+		return &http.Response{Body: http.NoBody}, file.Size, err
 	}
 	if length == 0 {
 		return nothing()
@@ -238,48 +249,8 @@ func (s *server) Read(ctx context.Context, name string, offset, length int64) (i
 		_ = resp.Body.Close()
 		return nil, 0, err
 	}
-	end := min(offset+length, size)
-	if resp.StatusCode == http.StatusPartialContent && last >= first && last+1 < end {
-		return &shortRange{body: resp.Body, left: last + 1 - first, rest: func() (io.ReadCloser, error) {
-			rest, now, err := s.Read(ctx, name, last+1, end-last-1)
-			if err == nil && now != size {
-				return nil, errors.Join(fmt.Errorf("%q changed its size while it was read", name), rest.Close())
-			}
-			return rest, err
-		}}, size, nil
+	if resp.StatusCode == http.StatusPartialContent && last >= first {
+		resp.Body = readCloser{io.LimitReader(resp.Body, last+1-first), resp.Body}
 	}
-	return readCloser{io.LimitReader(resp.Body, length), resp.Body}, size, nil
+	return resp, size, nil
 }
-
-// shortRange continues an answer that has less than was asked for, as RFC 9110 allows.
-type shortRange struct {
-	body io.ReadCloser
-	left int64 // in body, if there is a rest
-	rest func() (io.ReadCloser, error)
-}
-
-func (r *shortRange) Read(p []byte) (int, error) {
-	if r.rest != nil && r.left == 0 {
-		next, err := r.rest()
-		if err != nil {
-			return 0, err
-		}
-		_ = r.body.Close()
-		if short, ok := next.(*shortRange); ok {
-			*r = *short
-		} else {
-			*r = shortRange{body: next}
-		}
-	}
-	if r.rest == nil {
-		return r.body.Read(p)
-	}
-	n, err := r.body.Read(p[:min(int64(len(p)), r.left)])
-	r.left -= int64(n)
-	if r.left == 0 {
-		err = nil
-	}
-	return n, err
-}
-
-func (r *shortRange) Close() error { return r.body.Close() }
