@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
 )
 
 // shrinkFor is how long the store stays smaller after the disk has filled.
@@ -132,6 +133,9 @@ func (s *Store) limit() int64 {
 // payload is how many bytes of files fit in some space, beside their proofs and the segments' own charges.
 func payload(space int64) int64 { return space - space/24 }
 
+// spaceFor is the inverse of payload.
+func spaceFor(bytes int64) int64 { return bytes + bytes/23 }
+
 // Room is how many bytes of files fit in a store of the given capacity, beside so many that are reserved.
 func Room(capacity, reserved int64) int64 { return payload(usable(capacity) - reserved) }
 
@@ -153,7 +157,7 @@ const (
 	// Early is for a reader's blocks before it needs them. It also takes the unpinned segments that open files have been
 	// read past, so that a file which is larger than the store passes through in the place of its own blocks.
 	Early
-	// Urgent also takes, if nothing else will do, those that the reader has yet to come to.
+	// Urgent also takes, if nothing else will do, those that the reader has yet to come to, and those of files whose readers all wait for room.
 	Urgent
 	// Passing evicts nothing. Its blocks are held in memory, for as long as it has room for them.
 	Passing
@@ -170,7 +174,7 @@ func (s *Store) makeRoom(bytes int64, need Need) error {
 	limit := s.limit() - bytes
 	if need < saving {
 		limit -= max(s.awaited, s.withheld())
-		s.chooseVictims(limit, need)
+		s.chooseVictims(limit-s.crowdNeeds(need), need)
 	} else {
 		s.chooseVictims(limit-s.awaited, need)
 	}
@@ -184,6 +188,14 @@ func (s *Store) makeRoom(bytes int64, need Need) error {
 		return ErrEvicting
 	}
 	return ErrNoRoom
+}
+
+// crowdNeeds is the room that is asked for at once on behalf of the other readers that wait for some, since each answer of the leader takes a while.
+func (s *Store) crowdNeeds(need Need) int64 {
+	if need != Urgent {
+		return 0
+	}
+	return min(max(s.yielding-1, 0)*content.WideSize, s.capacity/8)
 }
 
 // A placing is the run that room is being made for. Evicting its own file's oldest segments would take
@@ -213,7 +225,10 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 	ranks := evictionOrder()
 	unwanted, unpinned := ranks[:3], ranks[:unpinnedRanks]
 	free := func(seg *segment) bool { return s.retained[seg.file.id].IsZero() }
-	unused := func(seg *segment) bool { return (seg.file.handles == 0 || need >= Early && seg.served) && free(seg) }
+	unused := func(seg *segment) bool {
+		f := seg.file
+		return (f.handles == 0 || need >= Early && seg.served || need >= Urgent && f.handles == f.yielding) && free(seg)
+	}
 	spared := false
 	idle := func(seg *segment) bool {
 		spared = spared || unused(seg) && s.placing.spares(seg)

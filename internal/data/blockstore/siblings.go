@@ -79,7 +79,7 @@ func (s *Store) Columns(id uint64, forget bool) (_ *api.Sparse, byColumn bool) {
 func (s *Store) HasRoom(size int64, upTo api.Rank) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	room := s.limit() - s.withheld() - s.used + s.leaving
+	room := s.limit() - s.withheld() - s.used - s.booked + s.leaving
 	ranks := evictionOrder()
 	for seg := range s.candidates(ranks[:slices.Index(ranks[:], upTo)+1]) {
 		if room += seg.size(); payload(room) >= size {
@@ -87,6 +87,22 @@ func (s *Store) HasRoom(size int64, upTo api.Rank) bool {
 		}
 	}
 	return payload(room) >= size
+}
+
+// Book has HasRoom count all of a file that has just been given this store, before any of it has come.
+func (h *Handle) Book() {
+	s, f := h.store, h.file
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f.stored == 0 && f.booked == 0 {
+		f.booked = spaceFor(f.Size)
+		s.booked += f.booked
+	}
+}
+
+func (s *Store) unbook(f *file, bytes int64) {
+	bytes = max(min(bytes, f.booked), 0)
+	f.booked, s.booked = f.booked-bytes, s.booked-bytes
 }
 
 // Files lists those that s has.

@@ -79,6 +79,8 @@ type Store struct {
 	trash       []string            // evicted and not yet removed
 	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
 	damaged     int64
+	booked      int64 // by its files
+	yielding    int64 // handles
 	placing     placing
 	passthrough passthrough
 	reserving
@@ -92,6 +94,9 @@ type file struct {
 	segments []*segment // by number; nil where nothing is stored
 	stored   int32      // segments that are not nil
 	handles  int32
+	yielding int32 // of those, the ones that wait for room
+	// booked is the room that it has yet to take, on a disk that was chosen for it. It lasts while the file is open.
+	booked   int64
 	passing  int32   // its blocks in the passthrough, and the Writers that bring more
 	told     uint64  // the parts that Changes last returned
 	sparse   *sparse // nil unless it has been ordered by column
@@ -173,6 +178,7 @@ type Handle struct {
 	// These count the reads since the last good one that the disk refused, or answered with wrong bytes.
 	refused, garbled int
 	intended         int64 // by Intend
+	yields           bool
 }
 
 // File opens catalogue entry id, stored or not. want must come from the catalogue: a copy
@@ -271,11 +277,29 @@ func (s *Store) yield(work *int, f *file, pause func()) {
 // Close releases the file.
 func (h *Handle) Close() {
 	h.closeSegment()
+	h.Yield(false)
 	s := h.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h.file.handles--
+	if h.file.handles--; h.file.handles == 0 {
+		s.unbook(h.file, h.file.booked)
+	}
 	s.forgetIfEmpty(h.file)
+}
+
+// Yield says whether h's reader waits for room. Meanwhile it keeps nothing from eviction, or a crowd's readers would all wait for each other.
+func (h *Handle) Yield(yields bool) {
+	if yields == h.yields {
+		return
+	}
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	change := int32(1)
+	if h.yields = yields; !yields {
+		change = -1
+	}
+	h.file.yielding += change
+	h.store.yielding += int64(change)
 }
 
 func (s *Store) forgetIfEmpty(f *file) {
@@ -320,10 +344,11 @@ func (s *Store) unstored(f *file, from, end int64) (first, count int64) {
 		if seg == nil {
 			return from, segmentEnd - from
 		}
-		if seg.evictionState != kept {
+		first, count := seg.lacks(from, segmentEnd)
+		if passes := first > from; passes && seg.evictionState != kept {
 			s.enqueue(seg)
 		}
-		if first, count := seg.lacks(from, segmentEnd); count > 0 {
+		if count > 0 {
 			return first, count
 		}
 		from = segmentEnd

@@ -49,6 +49,8 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	seg := f.segments[first/s.segmentBlocks]
 	if seg == nil {
 		seg = s.newSegment(f, first/s.segmentBlocks*s.segmentBlocks, rand.Uint64())
+	} else if h.yields && seg.evictionState != kept {
+		return nil, ErrEvicting
 	}
 	s.enqueue(seg) // a reprieve, before its size changes
 	seg.writers++
@@ -112,7 +114,9 @@ func (s *Store) setLayout(seg *segment, l layout) {
 	}
 	if len(l) > 0 {
 		_, length := seg.span(seg.first()+l[len(l)-1].end()-1, 1, int64(seg.placed-1))
-		s.used += seg.charge(length) - seg.size()
+		grown := seg.charge(length) - seg.size()
+		s.used += grown
+		s.unbook(seg.file, grown)
 		seg.length = int32(length)
 	}
 }

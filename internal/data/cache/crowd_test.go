@@ -1,12 +1,15 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/diskturns"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -40,4 +43,35 @@ func TestACrowdOnASlowDiskWaitsOutsideTheKernel(t *testing.T) {
 	must(t, errors.Join(err, os.Rename(path+".kept", path)))
 	defer pipe.Close()
 	readers.Wait()
+}
+
+// Bug 8701.
+func TestACrowdOnMoreThanTheCacheHoldsDoesNotWaitForItself(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 4<<20)
+	r.startPlanner()
+	var files []*file
+	for range 8 {
+		files = append(files, r.add(512*content.BlockSize))
+	}
+	gathered := make(chan struct{})
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		<-gathered
+		return r.honest(ctx, req, out)
+	})
+	var reading sync.WaitGroup
+	for first := 0; first < 512; first += 16 { // none reads a segment to its end
+		for _, f := range files {
+			reading.Go(func() {
+				client := r.clientOf(r.Directory)
+				if err := r.try(t.Context(), client, f, first*content.BlockSize, block); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	time.AfterFunc(2*time.Second, func() { close(gathered) })
+	reading.Wait()
+	if passed := r.caches["c0"].counters.passed.Load(); passed > 0 {
+		t.Errorf("%d bytes went through memory, since their readers got no room", passed)
+	}
 }

@@ -115,9 +115,10 @@ func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, n
 	}
 	r := &run{
 		entry: entry, capability: in.GetCapability(), want: file.Content(), first: first, end: end, got: first, next: first, failures: failures, passing: w.Passing(),
-		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
+		ticket: ticket{file: entry.GetId(), urgent: urgent}, launched: make(chan struct{}),
 	}
 	r.launch = sync.OnceFunc(func() { close(r.launched) })
+	r.ticket.onBarred = func() { r.stalled.Store(true); r.launch() } // so that its order lets the next have the link
 	if owned {
 		c.link.expect(&r.ticket, (end-first)*content.BlockSize)
 	}

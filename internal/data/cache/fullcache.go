@@ -74,16 +74,23 @@ func (c *Cache) passedLately() bool {
 	return last != nil && time.Since(*last) < c.roomWait()
 }
 
+func (r *reading) endRefusal() {
+	r.refused, r.refusals = time.Time{}, 0
+	r.file.Yield(false)
+}
+
 // awaitRoom returns when a claim that was refused is worth making again.
 func (r *reading) awaitRoom(ctx context.Context, refusal error) error {
 	c := r.cache
 	r.refused = cmp.Or(r.refused, time.Now())
+	r.file.Yield(true)
 	if errors.Is(refusal, errAskRelays) {
 		c.bound.ask(c.life)
 		return ctx.Err()
 	}
 	if !errors.Is(refusal, blockstore.ErrEvicting) {
-		return dial.Pause(ctx, 3, c.longestPause())
+		r.refusals++
+		return dial.Pause(ctx, 2+r.refusals, c.longestPause())
 	}
 	short, cancel := context.WithTimeout(ctx, c.longestPause())
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
@@ -24,6 +25,8 @@ const (
 	inboundPath  = "/v1/pace"
 	outboundPath = "/v1/pace-out"
 	waitHeader   = "Tess-Wait"
+	// capHeader has the cap by which the keeper booked them, since it may hear of a new one later. Release 0.9 sends none.
+	capHeader = "Tess-Cap"
 	// paceBurst is how much of the link's unused time may be made up for.
 	paceBurst = 50 * time.Millisecond
 )
@@ -35,7 +38,8 @@ type pacer struct {
 	client  *http.Client
 	path    string
 	limit   func() float64 // bytes a second, or 0 for none
-	beyond  *pacer         // of the link that the region shares with others, if this is that of its own
+	changed func() <-chan struct{}
+	beyond  *pacer // of the link that the region shares with others, if this is that of its own
 
 	mu sync.Mutex
 	// credit was scheduled for this cache and never came, as when an origin was down.
@@ -58,6 +62,7 @@ func newPacer(n *node.Node, m *members, path string) *pacer {
 	own := &pacer{keepers: m, client: client, path: path, beyond: shared}
 	own.limit = func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }
 	for _, p := range []*pacer{own, shared} {
+		p.changed = n.Changed
 		n.Handle("POST "+p.path, p, auth.Data, api.Role_ROLE_CACHE)
 	}
 	return own
@@ -82,12 +87,10 @@ func (p *pacer) waitHere(ctx context.Context, bytes int64, urgent bool) time.Dur
 	if bytes == 0 {
 		return 0
 	}
-	wait := p.reserve(ctx, bytes, urgent)
-	select {
-	case <-time.After(wait):
-	case <-ctx.Done():
-	}
-	return wait
+	wait, booked := p.reserve(ctx, bytes, urgent)
+	began := time.Now()
+	_ = content.Cap{BytesPerS: p.limit, Changed: p.changed}.Wait(ctx, wait, booked) // the caller looks at ctx
+	return min(wait, time.Since(began))
 }
 
 // refund keeps bytes that were waited for and did not come, for the next runs.
@@ -101,31 +104,33 @@ func (p *pacer) refund(bytes int64) {
 }
 
 // reserve asks the first member that answers. While caches cannot reach each other, each has the whole cap.
-func (p *pacer) reserve(ctx context.Context, bytes int64, urgent bool) time.Duration {
+func (p *pacer) reserve(ctx context.Context, bytes int64, urgent bool) (wait time.Duration, booked float64) {
 	for _, keeper := range p.keepers.trustedBefore() {
-		wait, err := p.ask(ctx, keeper, bytes, urgent)
+		wait, booked, err := p.ask(ctx, keeper, bytes, urgent)
 		if err == nil {
-			return wait
+			return wait, cmp.Or(booked, p.limit())
 		}
 		p.keepers.doubt(keeper)
 	}
 	return p.schedule(bytes, urgent)
 }
 
-func (p *pacer) ask(ctx context.Context, keeper *api.Node, bytes int64, urgent bool) (time.Duration, error) {
+func (p *pacer) ask(ctx context.Context, keeper *api.Node, bytes int64, urgent bool) (wait time.Duration, booked float64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	url := fmt.Sprintf("https://%s%s?bytes=%d&urgent=%t", keeper.GetAddress(), p.path, bytes, urgent)
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	resp, err := p.client.Do(req)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer resp.Body.Close()
-	return time.ParseDuration(resp.Header.Get(waitHeader))
+	booked, _ = strconv.ParseFloat(resp.Header.Get(capHeader), 64) // 0 if it is not told
+	wait, err = time.ParseDuration(resp.Header.Get(waitHeader))
+	return wait, booked, err
 }
 
 func (p *pacer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -135,22 +140,23 @@ func (p *pacer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "bytes must be the size of a run", http.StatusBadRequest)
 		return
 	}
-	w.Header().Set(waitHeader, p.schedule(bytes, query.Get("urgent") == "true").String())
+	wait, booked := p.schedule(bytes, query.Get("urgent") == "true")
+	w.Header().Set(waitHeader, wait.String())
+	w.Header().Set(capHeader, fmt.Sprint(booked))
 }
 
-// schedule books bytes on the link, and returns how long they must wait.
-func (p *pacer) schedule(bytes int64, urgent bool) time.Duration {
-	limit := p.limit()
-	if limit == 0 {
-		return 0
+// schedule books bytes on the link, and returns how long they must wait under what cap.
+func (p *pacer) schedule(bytes int64, urgent bool) (wait time.Duration, limit float64) {
+	if limit = p.limit(); limit == 0 {
+		return 0, 0
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	wait := book(&p.all, limit, bytes)
+	wait = book(&p.all, limit, bytes)
 	if urgent {
 		wait = book(&p.urgent, limit, bytes)
 	}
-	return wait
+	return wait, limit
 }
 
 // book charges bytes to l, and returns the wait for those before them.

@@ -9,6 +9,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/cacheclient"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestRegionsBehindOneLinkShareItsCapAndOutliveItsKeeper(t *testing.T) {
@@ -39,5 +40,31 @@ func TestRegionsBehindOneLinkShareItsCapAndOutliveItsKeeper(t *testing.T) {
 	l.borrower.stop()
 	if took := fetch("r1"); took < 850*time.Millisecond {
 		t.Errorf("without the keeper they took only %v", took)
+	}
+}
+
+// Bug 6909.
+func TestRunsThatWaitUnderALowCapGoOnOnceItIsRaised(t *testing.T) {
+	r := newRegion(t, longLease, 1, 2, 1<<30)
+	setCap := func(bytesPerS float64) {
+		layout := proto.CloneOf(r.Directory().GetLayout())
+		layout.Regions[0].LinkBytesPerS = bytesPerS
+		_, err := r.Registry.Apply(t.Context(), &api.ApplyRequest{Layout: layout})
+		must(t, err)
+		r.settle()
+	}
+	setCap(10)
+	var readers []func()
+	for _, c := range r.caches {
+		readers = append(readers, r.crowd(1, r.ownedBy(c, 40*block)))
+		waittest.Until(t, "the window to be held by the cap", func() bool {
+			c.link.mu.Lock()
+			defer c.link.mu.Unlock()
+			return c.link.inFlight() >= minWindow && len(c.link.urgent.waiting) > 0
+		})
+	}
+	setCap(1e8)
+	for _, wait := range readers {
+		wait()
 	}
 }

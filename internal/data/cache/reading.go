@@ -32,7 +32,8 @@ type reading struct {
 	// vanished counts the times that the next block has come and was then bad or gone.
 	vanished int
 	// refused is since when there has been no room for the next block.
-	refused time.Time
+	refused  time.Time
+	refusals int
 }
 
 func (c *Cache) newReading(entry *api.File, want content.File, first, count int64) *reading {
@@ -48,7 +49,8 @@ func (r *reading) close() { r.file.Close() }
 
 // advance notes that the blocks before next have been sent.
 func (r *reading) advance(next int64) {
-	r.at, r.tries, r.vanished, r.refused = next, tries{}, 0, time.Time{}
+	r.at, r.tries, r.vanished = next, tries{}, 0
+	r.endRefusal()
 	r.fetchAhead(aheadWindows)
 }
 
@@ -95,7 +97,7 @@ func (r *reading) awaitBlock(ctx context.Context) error {
 	if errors.Is(err, blockstore.ErrNoRoom) && c.site == nil {
 		return r.awaitRoom(ctx, err)
 	}
-	r.refused = time.Time{}
+	r.endRefusal()
 	if run == nil || run.first > r.at {
 		return err // the block has come meanwhile
 	}

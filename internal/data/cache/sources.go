@@ -351,7 +351,17 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	f.Reached = func(at time.Time) { reached = at }
 	// A new connection's handshakes are no part of the round trip.
 	ctx := httptrace.WithClientTrace(c.life, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
+	var stuck bool
+	f.Stuck = func() {
+		stuck = true
+		r.stalled.Store(true)
+		c.link.stick(&r.ticket)
+		c.stager.setDelayed(f.ID, true)
+	}
 	f.Heard = func(state content.State) {
+		if state == content.Stalled {
+			f.Stuck()
+		}
 		if !parked {
 			c.link.noteReply(server.GetName(), reply{
 				capped: capped, readying: asked.Sub(admitted) - capped, roundTrip: time.Since(asked), reached: reached,
@@ -378,6 +388,9 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 		c.counters.fetched(u.role, server.GetName(), int64(len(b.Data)), urgent)
 		return deliver(file, b)
 	})
+	if stuck && err == nil {
+		c.stager.setDelayed(f.ID, false)
+	}
 	u.note(server, f, err, admitted.Add(paced))
 	return err
 }

@@ -74,6 +74,7 @@ type link struct {
 	busySince   time.Time
 	busy        time.Duration
 	waits       waits
+	jams        map[fileFrom]*jam
 }
 
 // route is the way to one server.
@@ -115,7 +116,10 @@ type lane struct {
 
 // ticket is a run's place on the link. It is guarded by link.mu.
 type ticket struct {
-	source   string // the origin, store or region that it asks
+	source string // the origin, store or region that it asks
+	file   uint64
+	// onBarred, if set, is called with link.mu held.
+	onBarred func()
 	urgent   bool
 	state    ticketState
 	bytes    int64
@@ -130,10 +134,12 @@ const (
 	waiting
 	flying
 	parked // admitted, but its server is not sending yet
+	stuck  // admitted, but its server's archive holds it up; see jam
+	barred // waiting for the stuck ones of its file
 )
 
 func newLink() *link {
-	return &link{waits: newWaits(), gain: maxGain, leastDelay: -1, routes: map[string]route{},
+	return &link{waits: newWaits(), gain: maxGain, leastDelay: -1, routes: map[string]route{}, jams: map[fileFrom]*jam{},
 		urgent: lane{bySource: map[string]int64{}}, staging: lane{bySource: map[string]int64{}}}
 }
 
@@ -203,6 +209,7 @@ func (l *link) change(t *ticket, edit func()) {
 	from := l.laneOf(t)
 	from.count(t, -1)
 	edit()
+	l.followJam(t, was)
 	l.laneOf(t).count(t, 1)
 	if moved := t.state != was || t.urgent != wasUrgent; moved {
 		if was == waiting {
@@ -246,7 +253,7 @@ func (n *lane) count(t *ticket, sign int64) {
 		n.bySource[t.source] += sign * t.bytes
 	case parked:
 		n.lent += sign * t.bytes
-	case offLink:
+	case offLink, stuck, barred:
 	}
 }
 
@@ -262,6 +269,9 @@ func (l *link) admit(n *lane) {
 	t := n.waiting[first]
 	n.waiting = slices.Delete(n.waiting, first, first+1)
 	n.count(t, -1)
+	if l.bar(t) {
+		return
+	}
 	t.state = flying
 	n.count(t, 1)
 	close(t.admitted)
@@ -292,6 +302,9 @@ func (l *link) hurry(t *ticket) { l.change(t, func() { t.urgent = true }) }
 // park lends t's share of the window to others, or takes it back.
 func (l *link) park(t *ticket, lend bool) {
 	l.change(t, func() {
+		if t.state == stuck {
+			return
+		}
 		t.state = flying
 		if lend && l.urgent.lent+l.staging.lent < maxLent*l.window() {
 			t.state = parked

@@ -152,7 +152,7 @@ func TestASlowSourceLeavesTheRestOfTheLinkToOthers(t *testing.T) {
 
 func TestPacerGivesOneCacheTheWholeCapAndReadersTheFirstTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pacer{keepers: &members{view: &view{}}, limit: func() float64 { return 1e6 }}
+		p := &pacer{keepers: &members{view: &view{}}, limit: func() float64 { return 1e6 }, changed: func() <-chan struct{} { return nil }}
 		began := time.Now()
 		for range 100 {
 			_, err := p.wait(t.Context(), 100_000, false)
@@ -163,7 +163,8 @@ func TestPacerGivesOneCacheTheWholeCapAndReadersTheFirstTurn(t *testing.T) {
 			t.Errorf("5 MB at 1 MB/s took %v", took)
 		}
 		p.schedule(1e6, false)
-		if urgent, staging := p.schedule(1e6, true), p.schedule(1, false); urgent > 0 || staging < 2*time.Second {
+		urgent, _ := p.schedule(1e6, true)
+		if staging, _ := p.schedule(1, false); urgent > 0 || staging < 2*time.Second {
 			t.Errorf("behind a second of staging, a reader waits %v and more staging %v", urgent, staging)
 		}
 	})

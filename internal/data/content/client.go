@@ -35,6 +35,8 @@ type Fetch struct {
 	MayDelay bool
 	// Heard, if set, is told of each heartbeat, and then that the server is Ready.
 	Heard func(State)
+	// Stuck, if set, is told of each heartbeat that says Stalled after that.
+	Stuck func()
 	// Reached, if set, is told before that when the request reached the server, by the server's clock, if the server says.
 	Reached func(time.Time)
 }
@@ -110,9 +112,14 @@ func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
 
 func (f Fetch) receiveBlocks(r io.Reader, v *Verifier, buf []byte, use func(Block) error) error {
 	proof := buf[BlockSize:][:ProofLen(v.Size)]
+	heard := func(state State) {
+		if state == Stalled && f.Stuck != nil {
+			f.Stuck()
+		}
+	}
 	for i := f.First; i < f.First+f.Count; i++ {
 		b := Block{i, proof, buf[:BlockLen(v.Size, i)]}
-		if err := readFrame(r, frameBlock, nil, proof[:sentProofLen(v.Size, f.First, i)], b.Data); err != nil {
+		if err := readFrame(r, frameBlock, heard, proof[:sentProofLen(v.Size, f.First, i)], b.Data); err != nil {
 			return err
 		}
 		if err := v.Verify(b); err != nil {

@@ -33,7 +33,7 @@ const (
 	frameFile  = 'F' // size (8 bytes) and hash; once, before the blocks
 	frameBlock = 'B' // the proof (whole for the first block, then its fresh part) and the data
 	frameBeat  = '.' // the server is alive and has nothing yet
-	frameStall = ',' // the same, and its archive is sending nothing; only to a request with delay and no blocks
+	frameStall = ',' // the same, and its archive is holding the request up; not to one with neither delay nor blocks
 	frameStep  = '+' // the same as frameBeat, and the reading that it waits for has gone a step further; only to a request with steps
 	frameError = 'E' // status (2 bytes), length (2 bytes), message; ends the reply
 
@@ -91,9 +91,11 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 		}
 		s := &Sender{w: w, beat: frameBeat, req: Request{file, int64(first), int64(count), query.Get("delay") == "true", r}}
 		s.wantsSteps = query.Get("steps") == "true"
-		buf := buffers.Get().(*buffer)
-		defer buffers.Put(buf)
-		s.frames = buf[:0]
+		defer func() {
+			if s.buf != nil {
+				buffers.Put(s.buf)
+			}
+		}()
 		w.Header().Set("Content-Type", "application/octet-stream")
 		s.startBeats(max(time.Duration(beat)*time.Millisecond, minBeat))
 		defer s.stopBeats()
@@ -113,6 +115,7 @@ type Sender struct {
 	end  int64 // of the request, within the file
 	// frames are gathered up to the end of a batch, since each write costs several hand-overs between goroutines.
 	frames  []byte
+	buf     *buffer // that has them, from the first block on: thousands of requests may wait for their files
 	batcher Batcher
 	framed  int // the file's bytes in them
 
@@ -176,6 +179,10 @@ func (s *Sender) Begin(f File) (err error) {
 
 // Block sends the next block.
 func (s *Sender) Block(b Block) error {
+	if s.buf == nil {
+		s.buf = buffers.Get().(*buffer)
+		s.frames = s.buf[:0]
+	}
 	size, last := s.file.Size, s.batcher.Ends(b.Index) || b.Index+1 == s.end
 	proof, data := b.Proof[:sentProofLen(size, s.req.First, b.Index)], b.Data
 	s.frames, s.framed = append(append(append(s.frames, frameBlock), proof...), data...), s.framed+len(data)
@@ -205,15 +212,15 @@ func (s *Sender) flush() error {
 	return err
 }
 
-// Stalled says whether the server is waiting for an archive that sends nothing.
+// Stalled says whether the server is waiting for an archive that sends nothing, or next to nothing.
 func (s *Sender) Stalled(stalled bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	beat := byte(frameBeat)
-	if stalled && s.req.MayDelay && s.req.Count == 0 {
+	if stalled && (s.req.MayDelay || s.req.Count > 0) {
 		beat = frameStall
 	}
-	if beat != s.beat {
+	if beat != s.beat && s.beats != nil {
 		s.beat = beat
 		s.beats.Reset(0)
 	}

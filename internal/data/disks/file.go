@@ -58,12 +58,13 @@ func (s *Set) File(id uint64, want content.File) *File {
 		return s.openSpread(id, want)
 	}
 	if len(s.disks.inUse) > 1 {
-		turn := &s.placing[id%uint64(len(s.placing))]
-		turn.Lock()
-		defer turn.Unlock()
+		s.placing.Lock()
+		defer s.placing.Unlock()
 	}
 	d := s.disks.home(id, want.Size)
-	return s.opened(id, d, d.File(id, want))
+	h := d.File(id, want)
+	h.Book()
+	return s.opened(id, d, h)
 }
 
 // Held is blockstore.Store.Held.
@@ -115,6 +116,13 @@ func (f *File) Store(block int64) *blockstore.Store {
 func (f *File) AwaitAnswer(ctx context.Context) {
 	if i := slices.IndexFunc(f.stripes, func(p place) bool { return p.disk.Silence() > 0 }); i >= 0 {
 		f.stripes[i].disk.AwaitAnswer(ctx)
+	}
+}
+
+// Yield is blockstore.Handle.Yield.
+func (f *File) Yield(yields bool) {
+	for _, p := range f.stripes {
+		p.handle.Yield(yields)
 	}
 }
 

@@ -57,8 +57,8 @@ type Set struct {
 	regrouped atomic.Bool
 	asked     map[*disk][]uint64 // the files whose eviction the last Changes asked for, in order
 
-	// One of placing is held to open a file, since the choice of its disk changes with their room.
-	placing [64]sync.Mutex
+	// placing is held to open a file, since the choice of its disk changes with their room, and takes some.
+	placing sync.Mutex
 	// mu is held to open a file, and alone to change the disks in use. So only a spread file is on two of those.
 	mu       sync.RWMutex
 	patience time.Duration // by Consult

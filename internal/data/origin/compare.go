@@ -122,11 +122,11 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 		return nil, err
 	}
 	t.settle(p, listed)
-	tree, sum, err := hashCopy(ctx, p, t.archive, file)
+	tree, sum, err := t.hashCopy(ctx, p, t.archive, file)
 	if err == nil && kept == nil {
 		kept, err = t.archive.Adler32(ctx, name)
 	}
-	if err == nil && hashServers(ctx, p, listed, file).dissent(tree.Hash) != "" {
+	if err == nil && t.hashServers(ctx, p, listed, file).dissent(tree.Hash) != "" {
 		err = errCopiesDiffer
 	} else if err == nil && kept != nil && *kept != sum {
 		err = fmt.Errorf("%w: it has adler32 %08x, and its archive says %08x", errBadCopy, sum, *kept)
@@ -163,17 +163,20 @@ func noGoodCopy(err error) bool {
 }
 
 // hashServers hashes the copies that can be read, if the archive has several.
-func hashServers(ctx context.Context, p *preparation, listed archive.Entry, file *api.File) poll {
+func (t *trees) hashServers(ctx context.Context, p *preparation, listed archive.Entry, file *api.File) poll {
 	hashes := poll{}
 	for i := 0; len(listed.Copies) > 1 && i < len(listed.Copies); i++ {
-		if tree, _, err := hashCopy(ctx, p, listed.Copies[i], file); err == nil {
+		if tree, _, err := t.hashCopy(ctx, p, listed.Copies[i], file); err == nil {
 			hashes[fmt.Sprint(listed.Copies[i])] = tree.Hash[:]
 		}
 	}
 	return hashes
 }
 
-func hashCopy(ctx context.Context, p *preparation, source archive.Source, file *api.File) (_ *content.Tree, sum uint32, _ error) {
+func (t *trees) hashCopy(ctx context.Context, p *preparation, source archive.Source, file *api.File) (_ *content.Tree, sum uint32, _ error) {
+	if err := t.checkBreak(ctx, source, file); err != nil {
+		return nil, 0, err
+	}
 	data, size, err := source.Read(ctx, file.GetPath(), 0, file.GetSize())
 	if err != nil {
 		return nil, 0, err
@@ -185,12 +188,12 @@ func hashCopy(ctx context.Context, p *preparation, source archive.Source, file *
 	p.takeTurn(size)
 	defer p.endTurn()
 	defer p.reading()()
-	adler := adler32.New()
+	adler, noting := adler32.New(), t.notingBreak(ctx, source, file, data)
 	tree, err := content.BuildTree(io.TeeReader(readerFunc(func(b []byte) (int, error) {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
-		n, err := data.Read(b)
+		n, err := noting.Read(b)
 		p.heard(n, size)
 		return n, err
 	}), adler), size)
@@ -245,7 +248,7 @@ func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, l
 		asking.Wait()
 		p.watchdog.Resume()
 		if err == nil {
-			maps.Copy(copies.poll, hashServers(ctx, p, listed, file))
+			maps.Copy(copies.poll, t.hashServers(ctx, p, listed, file))
 		}
 		return copies, err
 	}, nil

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,6 +48,7 @@ type server struct {
 	hashRate  float64
 	trees     *trees
 	egress    *rate.Limiter
+	booking   sync.Mutex // so that a wait is known with the limit that gave it
 	accessLog *content.AccessLog
 	sentBytes *prometheus.CounterVec
 }
@@ -93,17 +95,38 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	})
 }
 
+// egressCap is 0 if there is none.
+func (s *server) egressCap() float64 {
+	for _, o := range s.Directory().GetLayout().GetOrigins() {
+		if o.GetName() == s.Name {
+			return o.GetEgressBytesPerS()
+		}
+	}
+	return 0
+}
+
+func (s *server) pace(ctx context.Context, bytes int) error {
+	s.booking.Lock()
+	booked, turn := s.egress.Limit(), s.egress.ReserveN(time.Now(), bytes)
+	s.booking.Unlock()
+	err := content.Cap{BytesPerS: s.egressCap, Changed: s.Changed}.Wait(ctx, turn.Delay(), float64(booked))
+	if err != nil {
+		turn.Cancel()
+	}
+	return err
+}
+
 func (s *server) followEgressCap(ctx context.Context) error {
 	for {
 		changed, limit := s.Changed(), rate.Inf
-		for _, o := range s.Directory().GetLayout().GetOrigins() {
-			if o.GetName() == s.Name && o.GetEgressBytesPerS() > 0 {
-				limit = rate.Limit(o.GetEgressBytesPerS())
-				// Timers are coarse, so a fast link needs many blocks for each wait.
-				s.egress.SetBurst(max(content.WideSize, int(limit/50)))
-			}
+		if bytesPerS := s.egressCap(); bytesPerS > 0 {
+			limit = rate.Limit(bytesPerS)
+			// Timers are coarse, so a fast link needs many blocks for each wait.
+			s.egress.SetBurst(max(content.WideSize, int(limit/50)))
 		}
+		s.booking.Lock()
 		s.egress.SetLimit(limit)
+		s.booking.Unlock()
 		select {
 		case <-ctx.Done():
 			return nil
@@ -133,17 +156,24 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	}
 	turns := &s.trees.preparing.turns
 	answered := turns.count(&turns.ranges)
+	lateness := newLateness(max(s.trees.preparing.rangePatience(), stallAfter), out)
+	came := func(int) {}
+	if !req.MayDelay { // or it would be told to come back
+		came = lateness.wait()
+	}
 	data, err := s.trees.openRange(ctx, file, req, tree)
+	came(0)
 	answered()
 	if err != nil {
 		return err
 	}
 	defer data.Close()
-	out.Pace = func(bytes int) error { return s.egress.WaitN(ctx, bytes) }
+	out.Pace = func(bytes int) error { return s.pace(ctx, bytes) }
 	err = out.Send(tree, readerFunc(func(p []byte) (int, error) {
 		defer turns.count(&turns.ranges)()
+		came := lateness.wait()
 		n, err := data.Read(p)
-		if err != nil && n == 0 {
+		if came(n); err != nil && n == 0 {
 			s.trees.spool.drop(key(file)) // in case that is what failed
 		}
 		return n, err

@@ -141,7 +141,7 @@ func (ps *preparations) await(ctx context.Context, p *preparation, req content.R
 		p.mu.Lock()
 		stalled, changed := p.stalled, p.changed
 		p.mu.Unlock()
-		out.Stalled(stalled)
+		out.Stalled(stalled && giveUp == nil)
 		select {
 		case <-p.done:
 			return p.err

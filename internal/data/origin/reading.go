@@ -90,12 +90,13 @@ func (t *trees) readWhole(p *preparation, file *api.File, use func(io.Reader) er
 		return err
 	}
 	defer data.Close()
+	noting := t.notingBreak(t.life, t.archive, file, data)
 	err = use(readerFunc(func(b []byte) (int, error) {
 		if err := t.life.Err(); err != nil {
 			return 0, err
 		}
 		answered := t.trouble.asking()
-		n, err := data.Read(b)
+		n, err := noting.Read(b)
 		answered(true)
 		p.heard(n, file.GetSize())
 		t.wholeBytes.Add(float64(n))
@@ -156,8 +157,8 @@ func (t *trees) checksum(p *preparation, file *api.File) (uint32, error) {
 func (t *trees) recall(p *preparation, file *api.File) error {
 	began := time.Now()
 	return t.readWhole(p, file, func(data io.Reader) error {
-		if time.Since(began) < stallAfter {
-			return nil
+		if time.Since(began) < stallAfter || t.checkBreak(t.life, t.archive, file) != nil {
+			return nil //nolint:nilerr // the ranges before the break can still be sent
 		}
 		spooled := t.spool.create(key(file), file.GetSize())
 		if spooled == nil {

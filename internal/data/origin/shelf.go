@@ -47,6 +47,9 @@ func (t *trees) openStored(file *api.File) (*os.File, error) {
 
 // stored returns a file's tree and what closes it, or nil. With no hash in the entry, only the proofs would notice a damaged one.
 func (t *trees) stored(file *api.File) (*content.Tree, io.Closer) {
+	if tree := t.unsaved.find(key(file)); tree != nil && content.FileOf(file).Admits(tree.File) == nil {
+		return tree, io.NopCloser(nil)
+	}
 	f, err := t.openStored(file)
 	if err != nil {
 		return nil, nil
@@ -67,10 +70,12 @@ func (t *trees) has(file *api.File) bool {
 	return tree != nil
 }
 
-// keep reports a failure, but the tree still serves those who have waited for it.
+// keep holds a tree in memory if the disk does not take it.
 func (t *trees) keep(file *api.File, tree *content.Tree) {
+	t.unsaved.drop(key(file))
 	if err := t.save(file, tree); err != nil {
-		_ = t.trouble.note(fmt.Errorf("cannot keep trees, so it must fetch or make one for every read: %w", err))
+		t.unsaved.add(key(file), tree)
+		_ = t.trouble.note(fmt.Errorf("cannot keep trees, so it has only those that it used last, in memory: %w", err))
 	}
 }
 

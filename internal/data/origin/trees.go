@@ -41,6 +41,8 @@ type trees struct {
 	spool      *spool
 	preparing  preparations
 	hashings   hashings
+	breaks     breaks
+	unsaved    unsaved
 	wholeBytes prometheus.Counter
 }
 
@@ -49,7 +51,7 @@ func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err er
 	t.copies, t.hashings.byRound = api.NewReplicasClient(n.Control, dial.MatchmakerURL), map[string]hashing{}
 	t.trouble = trouble{node: n, aside: map[string]verdict{}}
 	t.preparing = preparations{byFile: map[string]*preparation{}}
-	t.peers = newPeers(n)
+	t.peers, t.breaks.places = newPeers(n), map[copyOf]breakPlace{}
 	if t.spool, err = openSpool(filepath.Join(n.Dir, "spool"), cfg.SpoolSize); err != nil {
 		return nil, err
 	}
@@ -75,6 +77,7 @@ func (t *trees) suspect(file *api.File, tree *content.Tree) {
 	t.spool.drop(key(file))
 	if tree.Check() != nil {
 		_ = os.Remove(t.path(file)) // or the next read finds the damage again
+		t.unsaved.drop(key(file))
 	} else if t.trouble.standing(file).err == nil {
 		t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
 	}
@@ -139,6 +142,9 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 	if err != nil {
 		return nil, err
 	}
+	if err := t.checkBreak(ctx, t.archive, file); err != nil {
+		return nil, t.trouble.note(err)
+	}
 	t.settle(p, listed)
 	var earlier []uint32
 	var dissent string
@@ -183,13 +189,13 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 		switch {
 		case err != nil:
 			return nil, err
-		case repeated && p.unwanted.Load() && len(file.GetHash()) == 0: // a mirror may yet catch up before the file is needed
-			return nil, fmt.Errorf("%q %s", file.GetPath(), fault)
 		case good:
 			t.trouble.acquit(file)
 			t.keep(file, r.tree)
 			go t.peers.offer(t.life, file)
 			return r.tree, nil
+		case repeated && p.unwanted.Load() && len(file.GetHash()) == 0: // a mirror may yet catch up before the file is needed
+			return nil, fmt.Errorf("%q %s", file.GetPath(), fault)
 		case repeated:
 			return nil, t.trouble.setAside(file, listed, fault, file.Adler32 == nil || t.vouched(file))
 		}
