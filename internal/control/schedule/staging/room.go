@@ -149,7 +149,7 @@ const largestJob = 0.95
 
 // mayOverflow reports whether j's inputs would overflow r's smallest cache, were they all its to hold.
 func mayOverflow(j *state.Job, r *state.Region) bool {
-	return float64(j.Bytes) > largestJob*float64(r.Smallest)
+	return float64(j.Bytes+int64(len(j.Inputs))*state.FileOverhead) > largestJob*float64(r.Smallest)
 }
 
 // overflows reports whether r's caches could not hold j's inputs, or would hold little else.

@@ -49,8 +49,8 @@ func (r *Region) Resize() {
 	}
 }
 
-// FileOverhead is what a cache spends on a file beside its bytes, on average.
-const FileOverhead = 2 << 10
+// FileOverhead is the most that a cache spends on a file beside its bytes: the rest of a page, and its entries.
+const FileOverhead = 4<<10 + 512
 
 // Count adds a holding of f to its cache's account, or with a sign of -1 takes it off.
 func (h *Holding) Count(f *File, sign int64) {
