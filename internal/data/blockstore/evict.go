@@ -235,11 +235,14 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 		return unused(seg) && !s.placing.spares(seg)
 	}
 	take := func(ranks []api.Rank, may func(*segment) bool) {
+		var victims []*file
+		defer func() { s.condemnRest(victims) }()
 		for seg := range s.candidates(ranks) {
 			if s.used-s.leaving <= limit {
 				return
 			} else if may(seg) {
 				s.condemn(seg)
+				victims = append(victims, seg.file)
 			}
 		}
 	}

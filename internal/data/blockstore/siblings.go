@@ -105,6 +105,29 @@ func (s *Store) unbook(f *file, bytes int64) {
 	f.booked, s.booked = f.booked-bytes, s.booked-bytes
 }
 
+// ShareOut says that s is one of several, and which sizes of file lie whole on one of them.
+func (s *Store) ShareOut(liesWhole func(size int64) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.liesWhole = liesWhole
+}
+
+// condemnRest has files that jobs wait for leave whole, once a segment of each must. A file stays with the store that has any of it,
+// so it would come back here and push out the next, for ever, though another store had room.
+func (s *Store) condemnRest(files []*file) {
+	for _, f := range files {
+		rank := s.ranks[f.id]
+		if awaited := needed(rank) && rank != api.Rank_RANK_PINNED; !awaited || f.handles > 0 || s.liesWhole == nil || !s.liesWhole(f.Size) {
+			continue
+		}
+		for _, seg := range f.segments {
+			if seg != nil && seg.evictionState == kept && seg.writers == 0 {
+				s.condemn(seg)
+			}
+		}
+	}
+}
+
 // Files lists those that s has.
 func (s *Store) Files() (ids []uint64) {
 	s.eachFile(func(f *file) { ids = append(ids, f.id) }, runtime.Gosched)

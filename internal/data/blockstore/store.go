@@ -79,8 +79,9 @@ type Store struct {
 	trash       []string            // evicted and not yet removed
 	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
 	damaged     int64
-	booked      int64 // by its files
-	yielding    int64 // handles
+	booked      int64                 // by its files
+	yielding    int64                 // handles
+	liesWhole   func(size int64) bool // nil if s has no siblings
 	placing     placing
 	passthrough passthrough
 	reserving

@@ -66,6 +66,8 @@ func (d *disk) open() (err error) {
 			d.release()
 		} else if slices.Contains(d.set.flash.all, d) {
 			d.Conceal()
+		} else if len(d.set.disks.all) > 1 {
+			d.ShareOut(func(size int64) bool { return !d.set.spreads(size) })
 		}
 	}
 	_, absent := os.Stat(filepath.Join(d.Dir, SavesFolder))
