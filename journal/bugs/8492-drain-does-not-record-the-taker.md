@@ -1,25 +1,22 @@
-# 8491 to 8496 and 8498: what a drain still gets wrong (open)
+# 8491 to 8496: a drain did not record who took a file over, nor ask who had it
 
-**Found by** an independent model tester, in a check of [who has a say](../who-has-a-say.md). Release 0.9.0 has all but 8496. No fix was tried, and the designs below are untested.
+**Found by** an independent model tester, in a check of [who has a say](../who-has-a-say.md). Release 0.9.0 has all but 8496.
 
-## 8492 to 8496: a drain never records that the new origin showed the file
+**How they showed.** After an archive's move, the catalogue had seen the files only at the origin that was removed. So the origin that took them over was not expected to have them:
 
-After an archive's move, the catalogue has seen the files only at the origin that was removed. So the origin that took them over is not expected to have them:
+- 8492: it had no say in an unread file's first read while its disk was away, so a damaged mirror decided the hash.
+- 8493: while its disk was away, jobs failed at once.
+- 8494: an earlier `forget` for it still stood, so it could be removed with the only copy while its disk was away.
+- 8495: a `forget` at any other origin ended the guard against short datasets.
+- 8496: an unread file that had moved held up the drain of an origin that never had it.
 
-- 8492: it has no say in an unread file's first read while its disk is away, so a damaged mirror decides the hash.
-- 8493: while its disk is away, jobs fail at once and do not wait.
-- 8494: an earlier `forget` for it still stands, so it can be removed with the only copy while its disk is away.
-- 8495: a `forget` at any other origin ends the guard against short datasets.
-- 8496: an unread file that has moved holds up the drain of an origin that never had it.
+In 8491, a leaver that the entry did not name was never compared, and went with the only sound copy when the first had rotted.
 
-**Design.** Add a catalogue command, behind the release's gate, that says that an origin has shown some entries' files. It puts the origin in `Copies.Seen` and takes it out of `Gone`. It must not pass for a say in the hash, since `unasked` takes `Seen` for heard, and so it needs a mark of its own. The search logs it a page at a time for each staying origin on whose copy a verdict rests, and passes only once that is committed. `findLeads` should also heed only the marks of the origin in question.
+**Cause.** The catalogue learnt where a file is only when it was added or first read, and operators copy archives at other times.
 
-**Why it waits.** That is a new logged command, and makes `grid --check` write. It also does nothing for archives that have already moved. There was no time to test it through elections and an upgrade.
+**Fix.** [tess asks when an origin leaves, and logs the answer](../takers.md). A `forget` gives a file up for all only if it was for an origin that had had it.
 
-## 8491: a rotted copy at the entry's first origin excuses a leaver
+**Tests.** `datasets.TestALeaverWhoseCopyCameLaterIsComparedToo`, `TestATakerWhoseDiskIsAwayStillHasItsSay`, `TestJobsWaitForATakersDisk`, `TestTakingAFileOverEndsAnEarlierForget`,
+`TestAStrangersForgetAllowsNoShortDataset`, `TestAnUnreadFileThatHasMovedHoldsUpNoStranger` and `TestAnOriginThatOutlivesAnotherTakesItsFilesOver`.
 
-`inPlace` rests on a listing's size, so a leaver that the entry does not name is never compared, and can go with the only sound copy. The design is to ask every leaver that lists the file, whatever the entry says. That costs one more listing for each drain, and a reading of the shared files.
-
-## 8498: a closed folder behind XRootD fails a whole lenient listing
-
-Only a folder archive makes an `archive.Closed`. The design is to make one from an HTTP 403 and from XRootD's refusal too. It must first be told from a lapsed credential, which closes every path.
+**Cost.** A new logged command, a look at the leaver for the files that it is not known to have, and a paced pass over the datasets by each leader.

@@ -91,6 +91,8 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
 	case c.GetVersion() == version && c.GetGone() != nil:
 		markGone(tx, c.GetGone())
+	case c.GetVersion() == version && c.GetShown() != nil:
+		markShown(tx, c.GetShown())
 	case c.GetVersion() == version && c.GetDispute() != nil:
 		c.GetDispute().apply(tx)
 	case c.GetVersion() == version && c.GetWarm() != "":

@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_Aliases
 	//	*Command_Gone
 	//	*Command_Dispute
+	//	*Command_Shown
 	//	*Command_Warm
 	//	*Command_Share
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -160,6 +161,15 @@ func (x *Command) GetDispute() *Dispute {
 	return nil
 }
 
+func (x *Command) GetShown() *Shown {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Shown); ok {
+			return x.Shown
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetWarm() string {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Warm); ok {
@@ -214,6 +224,10 @@ type Command_Dispute struct {
 	Dispute *Dispute `protobuf:"bytes,9,opt,name=dispute,proto3,oneof"`
 }
 
+type Command_Shown struct {
+	Shown *Shown `protobuf:"bytes,10,opt,name=shown,proto3,oneof"` // only once every matchmaker knows queue.Mended
+}
+
 type Command_Warm struct {
 	Warm string `protobuf:"bytes,20,opt,name=warm,proto3,oneof"` // a user expects to read this dataset soon
 }
@@ -237,6 +251,8 @@ func (*Command_Aliases) isCommand_Kind() {}
 func (*Command_Gone) isCommand_Kind() {}
 
 func (*Command_Dispute) isCommand_Kind() {}
+
+func (*Command_Shown) isCommand_Kind() {}
 
 func (*Command_Warm) isCommand_Kind() {}
 
@@ -477,6 +493,67 @@ func (x *Gone) GetPaths() []string {
 	return nil
 }
 
+// Shown says that an origin has taken some entries' files over.
+type Shown struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Files         []uint64               `protobuf:"varint,2,rep,packed,name=files,proto3" json:"files,omitempty"`
+	OnlyListed    bool                   `protobuf:"varint,3,opt,name=only_listed,json=onlyListed,proto3" json:"only_listed,omitempty"` // no drain has compared its copies
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shown) Reset() {
+	*x = Shown{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shown) ProtoMessage() {}
+
+func (x *Shown) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shown.ProtoReflect.Descriptor instead.
+func (*Shown) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Shown) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Shown) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Shown) GetOnlyListed() bool {
+	if x != nil {
+		return x.OnlyListed
+	}
+	return false
+}
+
 // Forget drops some entries of files whose objects are tombstoned, and that no task or dataset names.
 type Forget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +564,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +576,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +589,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Forget) GetObjects() string {
@@ -533,7 +610,7 @@ type Tombstoned struct {
 
 func (x *Tombstoned) Reset() {
 	*x = Tombstoned{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +622,7 @@ func (x *Tombstoned) String() string {
 func (*Tombstoned) ProtoMessage() {}
 
 func (x *Tombstoned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +635,7 @@ func (x *Tombstoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstoned.ProtoReflect.Descriptor instead.
 func (*Tombstoned) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstoned) GetObjects() string {
@@ -594,7 +671,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +683,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +696,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Append) GetOwner() string {
@@ -714,7 +791,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +803,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +816,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seal) GetAdmin() bool {
@@ -850,7 +927,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +939,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +952,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Source) GetTask() uint64 {
@@ -904,7 +981,7 @@ type Variant struct {
 
 func (x *Variant) Reset() {
 	*x = Variant{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +993,7 @@ func (x *Variant) String() string {
 func (*Variant) ProtoMessage() {}
 
 func (x *Variant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1006,7 @@ func (x *Variant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variant.ProtoReflect.Descriptor instead.
 func (*Variant) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Variant) GetDataset() string {
@@ -969,7 +1046,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1058,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1071,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Header) GetId() uint64 {
@@ -1056,7 +1133,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1145,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1158,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Place) GetRegistrations() []*Registration {
@@ -1102,13 +1179,15 @@ type Registration struct {
 	OtherNames    []string               `protobuf:"bytes,7,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`                                                                  // that its entry stands for, if that is pinned
 	Gone          []string               `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`                                                                                                // origins that an admin has said no longer have it, until they are seen with it again
 	PathsAt       map[string]string      `protobuf:"bytes,9,rep,name=paths_at,json=pathsAt,proto3" json:"paths_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in File
+	Takers        []string               `protobuf:"bytes,10,rep,name=takers,proto3" json:"takers,omitempty"`                                                                                           // origins that have taken it over. That is no say in the entry's hash.
+	Compared      []string               `protobuf:"bytes,11,rep,name=compared,proto3" json:"compared,omitempty"`                                                                                       // those of them on whose copies a drain has relied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1199,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1212,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Registration) GetFile() uint64 {
@@ -1199,6 +1278,20 @@ func (x *Registration) GetPathsAt() map[string]string {
 	return nil
 }
 
+func (x *Registration) GetTakers() []string {
+	if x != nil {
+		return x.Takers
+	}
+	return nil
+}
+
+func (x *Registration) GetCompared() []string {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
+}
+
 // Page is a run of a dataset's members.
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1212,7 +1305,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1317,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1330,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetFiles() []uint64 {
@@ -1280,7 +1373,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1385,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1398,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -1340,7 +1433,7 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xa5\x04\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xd5\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
@@ -1350,7 +1443,9 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppend\x123\n" +
 	"\aaliases\x18\a \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\aaliases\x12+\n" +
 	"\x04gone\x18\b \x01(\v2\x15.tess.catalog.v1.GoneH\x00R\x04gone\x124\n" +
-	"\adispute\x18\t \x01(\v2\x18.tess.catalog.v1.DisputeH\x00R\adispute\x12\x14\n" +
+	"\adispute\x18\t \x01(\v2\x18.tess.catalog.v1.DisputeH\x00R\adispute\x12.\n" +
+	"\x05shown\x18\n" +
+	" \x01(\v2\x16.tess.catalog.v1.ShownH\x00R\x05shown\x12\x14\n" +
 	"\x04warm\x18\x14 \x01(\tH\x00R\x04warm\x12.\n" +
 	"\x05share\x18\x1e \x01(\v2\x16.tess.catalog.v1.ShareH\x00R\x05shareB\x06\n" +
 	"\x04kind\"J\n" +
@@ -1368,7 +1463,12 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x04over\x18\x04 \x01(\bR\x04over\"4\n" +
 	"\x04Gone\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05paths\"\"\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\"V\n" +
+	"\x05Shown\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
+	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x1f\n" +
+	"\vonly_listed\x18\x03 \x01(\bR\n" +
+	"onlyListed\"\"\n" +
 	"\x06Forget\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\tR\aobjects\">\n" +
 	"\n" +
@@ -1432,7 +1532,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"removalKey\x12\"\n" +
 	"\rwarm_asked_ms\x18\x14 \x01(\x03R\vwarmAskedMs\"L\n" +
 	"\x05Place\x12C\n" +
-	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xc1\x04\n" +
+	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xf5\x04\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12A\n" +
@@ -1445,7 +1545,10 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\vother_names\x18\a \x03(\tR\n" +
 	"otherNames\x12\x12\n" +
 	"\x04gone\x18\b \x03(\tR\x04gone\x12E\n" +
-	"\bpaths_at\x18\t \x03(\v2*.tess.catalog.v1.Registration.PathsAtEntryR\apathsAt\x1a9\n" +
+	"\bpaths_at\x18\t \x03(\v2*.tess.catalog.v1.Registration.PathsAtEntryR\apathsAt\x12\x16\n" +
+	"\x06takers\x18\n" +
+	" \x03(\tR\x06takers\x12\x1a\n" +
+	"\bcompared\x18\v \x03(\tR\bcompared\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a=\n" +
@@ -1478,65 +1581,67 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: tess.catalog.v1.Command
 	(*Caller)(nil),                  // 1: tess.catalog.v1.Caller
 	(*Share)(nil),                   // 2: tess.catalog.v1.Share
 	(*Dispute)(nil),                 // 3: tess.catalog.v1.Dispute
 	(*Gone)(nil),                    // 4: tess.catalog.v1.Gone
-	(*Forget)(nil),                  // 5: tess.catalog.v1.Forget
-	(*Tombstoned)(nil),              // 6: tess.catalog.v1.Tombstoned
-	(*Append)(nil),                  // 7: tess.catalog.v1.Append
-	(*Seal)(nil),                    // 8: tess.catalog.v1.Seal
-	(*Source)(nil),                  // 9: tess.catalog.v1.Source
-	(*Variant)(nil),                 // 10: tess.catalog.v1.Variant
-	(*Header)(nil),                  // 11: tess.catalog.v1.Header
-	(*Place)(nil),                   // 12: tess.catalog.v1.Place
-	(*Registration)(nil),            // 13: tess.catalog.v1.Registration
-	(*Page)(nil),                    // 14: tess.catalog.v1.Page
-	(*Counters)(nil),                // 15: tess.catalog.v1.Counters
-	nil,                             // 16: tess.catalog.v1.Append.MetaEntry
-	nil,                             // 17: tess.catalog.v1.Variant.LabelsEntry
-	nil,                             // 18: tess.catalog.v1.Variant.MetaEntry
-	nil,                             // 19: tess.catalog.v1.Registration.StampsEntry
-	nil,                             // 20: tess.catalog.v1.Registration.UncomparedEntry
-	nil,                             // 21: tess.catalog.v1.Registration.PathsAtEntry
-	(*api.SetHashRequest)(nil),      // 22: tess.v1.SetHashRequest
-	(*api.ShareDatasetRequest)(nil), // 23: tess.v1.ShareDatasetRequest
-	(*api.File)(nil),                // 24: tess.v1.File
-	(*api.Dataset)(nil),             // 25: tess.v1.Dataset
+	(*Shown)(nil),                   // 5: tess.catalog.v1.Shown
+	(*Forget)(nil),                  // 6: tess.catalog.v1.Forget
+	(*Tombstoned)(nil),              // 7: tess.catalog.v1.Tombstoned
+	(*Append)(nil),                  // 8: tess.catalog.v1.Append
+	(*Seal)(nil),                    // 9: tess.catalog.v1.Seal
+	(*Source)(nil),                  // 10: tess.catalog.v1.Source
+	(*Variant)(nil),                 // 11: tess.catalog.v1.Variant
+	(*Header)(nil),                  // 12: tess.catalog.v1.Header
+	(*Place)(nil),                   // 13: tess.catalog.v1.Place
+	(*Registration)(nil),            // 14: tess.catalog.v1.Registration
+	(*Page)(nil),                    // 15: tess.catalog.v1.Page
+	(*Counters)(nil),                // 16: tess.catalog.v1.Counters
+	nil,                             // 17: tess.catalog.v1.Append.MetaEntry
+	nil,                             // 18: tess.catalog.v1.Variant.LabelsEntry
+	nil,                             // 19: tess.catalog.v1.Variant.MetaEntry
+	nil,                             // 20: tess.catalog.v1.Registration.StampsEntry
+	nil,                             // 21: tess.catalog.v1.Registration.UncomparedEntry
+	nil,                             // 22: tess.catalog.v1.Registration.PathsAtEntry
+	(*api.SetHashRequest)(nil),      // 23: tess.v1.SetHashRequest
+	(*api.ShareDatasetRequest)(nil), // 24: tess.v1.ShareDatasetRequest
+	(*api.File)(nil),                // 25: tess.v1.File
+	(*api.Dataset)(nil),             // 26: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
-	7,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	22, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	7,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
-	5,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
-	7,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
-	7,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
+	8,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
+	23, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	8,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
+	6,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
+	8,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
+	8,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
 	4,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
 	3,  // 7: tess.catalog.v1.Command.dispute:type_name -> tess.catalog.v1.Dispute
-	2,  // 8: tess.catalog.v1.Command.share:type_name -> tess.catalog.v1.Share
-	1,  // 9: tess.catalog.v1.Share.caller:type_name -> tess.catalog.v1.Caller
-	23, // 10: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
-	24, // 11: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	8,  // 12: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	16, // 13: tess.catalog.v1.Append.meta:type_name -> tess.catalog.v1.Append.MetaEntry
-	10, // 14: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	9,  // 15: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
-	17, // 16: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	18, // 17: tess.catalog.v1.Variant.meta:type_name -> tess.catalog.v1.Variant.MetaEntry
-	25, // 18: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	8,  // 19: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	13, // 20: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
-	19, // 21: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
-	20, // 22: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
-	21, // 23: tess.catalog.v1.Registration.paths_at:type_name -> tess.catalog.v1.Registration.PathsAtEntry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 8: tess.catalog.v1.Command.shown:type_name -> tess.catalog.v1.Shown
+	2,  // 9: tess.catalog.v1.Command.share:type_name -> tess.catalog.v1.Share
+	1,  // 10: tess.catalog.v1.Share.caller:type_name -> tess.catalog.v1.Caller
+	24, // 11: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
+	25, // 12: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	9,  // 13: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	17, // 14: tess.catalog.v1.Append.meta:type_name -> tess.catalog.v1.Append.MetaEntry
+	11, // 15: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	10, // 16: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
+	18, // 17: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	19, // 18: tess.catalog.v1.Variant.meta:type_name -> tess.catalog.v1.Variant.MetaEntry
+	26, // 19: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	9,  // 20: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	14, // 21: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	20, // 22: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
+	21, // 23: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
+	22, // 24: tess.catalog.v1.Registration.paths_at:type_name -> tess.catalog.v1.Registration.PathsAtEntry
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -1553,6 +1658,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_Aliases)(nil),
 		(*Command_Gone)(nil),
 		(*Command_Dispute)(nil),
+		(*Command_Shown)(nil),
 		(*Command_Warm)(nil),
 		(*Command_Share)(nil),
 	}
@@ -1562,7 +1668,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,11 @@ import (
 type Copies struct {
 	Seen []string // origins that have had it, in any version, and that no admin has said it is gone from
 	Gone []string // those that one has
+
+	Stamped  []string // those of Seen that have listed it for a dataset, or read it
+	Takers   []string // those of Seen that have taken it over
+	Compared []string // those of Takers on whose copies a drain has relied
+	Lost     bool     // it is gone from an origin that has had it
 }
 
 // IsGoneFrom reports whether an admin's word stands for an origin.
@@ -26,11 +31,14 @@ func (p *Place) copies(counts func(*Registration) bool) (c Copies) {
 			continue
 		}
 		c.Gone = append(c.Gone, s.GetGone()...)
-		for _, origin := range slices.Concat(api.StampedBy(s.GetStamps()), api.StampedBy(s.GetUncompared())) {
-			if !slices.Contains(s.GetGone(), origin) {
-				c.Seen = append(c.Seen, origin)
-			}
+		keep := func(had []string) []string {
+			left := slices.DeleteFunc(slices.Clone(had), func(origin string) bool { return slices.Contains(s.GetGone(), origin) })
+			c.Seen, c.Lost = append(c.Seen, left...), c.Lost || len(left) < len(had)
+			return left
 		}
+		c.Stamped = append(c.Stamped, keep(slices.Concat(api.StampedBy(s.GetStamps()), api.StampedBy(s.GetUncompared())))...)
+		c.Takers = append(c.Takers, keep(s.GetTakers())...)
+		c.Compared = append(c.Compared, keep(s.GetCompared())...)
 	}
 	c.Gone = slices.DeleteFunc(c.Gone, func(origin string) bool { return slices.Contains(c.Seen, origin) })
 	return c
@@ -78,6 +86,28 @@ func markGone(tx *record.Txn, g *Gone) {
 			}
 		}
 		tx.Put(key, place)
+	}
+}
+
+func markShown(tx *record.Txn, shown *Shown) {
+	for _, id := range shown.GetFiles() {
+		entry, place := &api.File{}, &Place{}
+		if !tx.Get(fileKey(id), entry) || !tx.Get(placeKey(entry), place) {
+			continue
+		}
+		for _, s := range place.GetRegistrations() {
+			if s.GetFile() != id {
+				continue
+			}
+			s.Gone = slices.DeleteFunc(s.Gone, func(origin string) bool { return origin == shown.GetOrigin() })
+			if !slices.Contains(s.GetTakers(), shown.GetOrigin()) {
+				s.Takers = append(s.Takers, shown.GetOrigin())
+			}
+			if !shown.GetOnlyListed() && !slices.Contains(s.GetCompared(), shown.GetOrigin()) {
+				s.Compared = append(s.Compared, shown.GetOrigin())
+			}
+		}
+		tx.Put(placeKey(entry), place)
 	}
 }
 

@@ -286,9 +286,9 @@ type Past struct {
 	Expected  []string // those of them that may have had its file
 }
 
-// Expects reports whether an origin has been seen with the path, or none has and it may be the one, or it has yet to have its say.
+// Expects reports whether an origin has been seen with the path, or none has listed it and it may be the one, or it has yet to have its say.
 func (past Past) Expects(origin string) bool {
-	return !past.IsGoneFrom(origin) && (len(past.Seen) == 0 || slices.Contains(past.Seen, origin) || slices.Contains(past.Expected, origin))
+	return !past.IsGoneFrom(origin) && (len(past.Stamped) == 0 || slices.Contains(past.Seen, origin) || slices.Contains(past.Expected, origin))
 }
 
 // PastOf takes an entry or a listed file.

@@ -94,7 +94,8 @@ func (ls *lister) findLeads(ctx context.Context, origins []*api.Node, l originLi
 		for _, n := range origins {
 			origin, folder := n.GetName(), path.Dir(name)
 			seen := slices.Contains(known.Seen, origin)
-			anywhere := !placed && len(known.Gone)+len(listedAt[name]) == 0
+			givenUp := known.Lost || known.IsGoneFrom(origin) // that a stranger lacks it says nothing of the others
+			anywhere := !placed && !givenUp && len(listedAt[name]) == 0
 			earlier, led := leads[copyAt{origin, folder}]
 			if !seen && !anywhere || slices.Contains(listedAt[name], origin) || earlier.wanted && earlier.seen || leaves(n) && (!seen || len(listedAt[name]) > 0) {
 				continue

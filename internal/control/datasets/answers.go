@@ -27,17 +27,24 @@ func differs(answer *api.HashResponse, hash []byte) bool {
 	return len(answer.GetHash()) > 0 && !bytes.Equal(answer.GetHash(), hash)
 }
 
+// agrees reports whether an answer shows the bytes with a hash.
+func agrees(answer *api.HashResponse, hash []byte) bool {
+	return len(hash) > 0 && bytes.Equal(answer.GetHash(), hash)
+}
+
 // answers are by origin.
 type answers map[string]*api.HashResponse
 
-func (all answers) any(fn func(*api.HashResponse) bool) bool {
-	for _, answer := range all {
+func (all answers) who(fn func(*api.HashResponse) bool) (origins []string) {
+	for origin, answer := range all {
 		if fn(answer) {
-			return true
+			origins = append(origins, origin)
 		}
 	}
-	return false
+	return origins
 }
+
+func (all answers) any(fn func(*api.HashResponse) bool) bool { return len(all.who(fn)) > 0 }
 
 // unsure returns the first of some origins that cannot tell, or "".
 func (all answers) unsure(origins []*api.Node, expected func(origin string) bool) string {

@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -37,12 +38,20 @@ func (svc *Service) Replicas() (path string, _ http.Handler) {
 
 // Compare implements api.ReplicasHandler.
 func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.CompareResponse, error) {
-	entry, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.File, error) { return catalog.File(r, req.GetFile()) })
+	caller := auth.Caller(ctx).GetName()
+	var others []*api.Node
+	entry, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.File, error) {
+		entry, err := catalog.File(r, req.GetFile())
+		if err != nil {
+			return nil, err
+		}
+		past, err := catalog.PastOf(r, entry)
+		others = svc.otherHolders(entry, past, caller)
+		return entry, err
+	})
 	if err != nil || len(entry.GetHash()) > 0 {
 		return &api.CompareResponse{}, err
 	}
-	caller := auth.Caller(ctx).GetName()
-	others := svc.otherHolders(entry, caller)
 	resp := &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}
 	return frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.CompareResponse, error) {
 		past, err := catalog.PastOf(r, entry)
@@ -51,17 +60,21 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 	})
 }
 
-func (svc *Service) otherHolders(entry *api.File, caller string) []*api.Node {
-	return slices.DeleteFunc(holders(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool { return n.GetName() == caller })
+// otherHolders includes those that have taken a file over since it was added.
+func (svc *Service) otherHolders(entry *api.File, past catalog.Past, caller string) []*api.Node {
+	return slices.DeleteFunc(slices.Clone(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")), func(n *api.Node) bool {
+		return n.GetName() == caller || !content.Holds(n.GetName(), entry) && !slices.Contains(past.Takers, n.GetName())
+	})
 }
 
 // awaitedAmong returns the origins without which the caller's copy may not give an entry its hash.
 func awaitedAmong(others []*api.Node, heard answers, entry *api.File, past catalog.Past, caller string) (names []string) {
 	// The caller was asked for the file when it was added, and lacked it. So its copy is of no older version.
-	madeSince := len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), caller) && len(past.Seen) > 0 && !slices.Contains(past.Seen, caller)
+	madeSince := len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), caller) && len(past.Stamped) > 0 && !slices.Contains(past.Stamped, caller)
 	for _, n := range others {
 		answer := heard[n.GetName()]
-		if moved := madeSince && answer.GetNoFolder(); !moved && awaited(n, answer, slices.Contains(past.Seen, n.GetName()), past.Unstamped) {
+		moved := madeSince && answer.GetNoFolder() && content.Holds(n.GetName(), entry) // from where it was added
+		if !moved && awaited(n, answer, slices.Contains(past.Seen, n.GetName()), past.Unstamped) {
 			names = append(names, n.GetName())
 		}
 	}
@@ -179,7 +192,7 @@ func (svc *Service) whoHadNoSay(ctx context.Context, req *api.SetHashRequest) (m
 			return err
 		}
 		past, err := catalog.PastOf(r, entry)
-		others := svc.otherHolders(entry, caller)
+		others := svc.otherHolders(entry, past, caller)
 		if req.GetCompared() != nil {
 			missed = awaitedAmong(others, heard, entry, past, caller)
 		}

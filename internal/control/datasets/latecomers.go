@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +16,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/data/content"
 )
 
@@ -32,19 +34,24 @@ func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api
 // A handover is a file that draining origins are to be retired from.
 type handover struct {
 	*api.File
-	of      string // its dataset or task
-	past    catalog.Past
-	unheard []*api.Node // those of them that had no say in its hash, or are known to differ
+	entry      *api.File // as it is in the catalogue, while File has the origins that may have it now
+	of         string    // its dataset or task
+	past       catalog.Past
+	unheard    []*api.Node // those of them that had no say in its hash, or are known to differ
+	leavers    []*api.Node // those that may have it
+	logsTakers bool        // the log can take them
 }
 
 // grounds is all that the catalogue adds to a handover's verdict. If any of it changes, the copies are compared again.
 type grounds struct {
 	file          uint64
 	hash, unheard string
+	leavers       string
+	logsTakers    bool
 }
 
 func (f handover) grounds() grounds {
-	return grounds{f.GetId(), string(f.GetHash()), fmt.Sprint(api.Addresses(f.unheard))}
+	return grounds{f.GetId(), string(f.GetHash()), fmt.Sprint(api.Addresses(f.unheard)), fmt.Sprint(api.Addresses(f.leavers)), f.logsTakers}
 }
 
 // unlikeCopy describes a file whose bytes a drain would lose, though an origin that stays lists one of its size.
@@ -53,27 +60,44 @@ func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of s
 	if err != nil {
 		return "", err
 	}
-	comparing, ctx := errgroup.WithContext(ctx)
+	var mu sync.Mutex
+	var passed []handover
+	taken := map[string][]uint64{}
+	comparing, compared := errgroup.WithContext(ctx)
 	comparing.SetLimit(aheadTurns)
 	for _, f := range handovers {
-		if _, done := search.alike.Load(f.grounds()); done || len(search.leavers(f.File)) == 0 {
+		if _, done := search.alike.Load(f.grounds()); done || len(f.leavers) == 0 {
 			continue
 		}
 		comparing.Go(func() error {
-			err := svc.agreeWithHash(ctx, search, f)
-			if err == nil {
-				err = svc.outlastsDrain(ctx, search, f)
+			if err := svc.agreeWithHash(compared, search, f); err != nil {
+				return err
 			}
-			if err == nil {
-				search.alike.Store(f.grounds(), true)
+			takers, err := svc.outlastsDrain(compared, search, f)
+			if err != nil {
+				return err
 			}
-			return err
+			mu.Lock()
+			defer mu.Unlock()
+			passed = append(passed, f)
+			for _, origin := range takers {
+				if f.isNewTaker(origin) {
+					taken[origin] = append(taken[origin], f.GetId())
+				}
+			}
+			return nil
 		})
 	}
-	if err := comparing.Wait(); err != nil {
-		return err.Error(), nil //nolint:nilerr // it describes the file
+	if objection := comparing.Wait(); objection != nil {
+		problem = objection.Error()
 	}
-	return "", nil
+	if err := svc.logTakers(ctx, taken, false); err != nil {
+		return "", err
+	}
+	for _, f := range passed {
+		search.alike.Store(f.grounds(), true)
+	}
+	return problem, nil
 }
 
 func (svc *Service) handovers(r pebble.Reader, search *strandedSearch, of string, files []*api.File) (all []handover, _ error) {
@@ -86,10 +110,14 @@ func (svc *Service) handovers(r pebble.Reader, search *strandedSearch, of string
 		if err != nil {
 			return nil, err
 		}
+		entry, err := catalog.File(r, f.GetId())
+		if err != nil {
+			return nil, err
+		}
 		unheard := slices.DeleteFunc(slices.Clone(search.drained), func(n *api.Node) bool {
 			return len(f.GetHash()) == 0 || !slices.Contains(past.LeftOut, n.GetName()) && !disputed[auditedCopy{f.GetId(), n.GetName()}]
 		})
-		all = append(all, handover{f, of, past, unheard})
+		all = append(all, handover{f, entry, of, past, unheard, search.leavers(f), svc.Front.Known(queue.Mended)})
 	}
 	return all, nil
 }
@@ -118,45 +146,50 @@ func (search *strandedSearch) leavers(f *api.File) []*api.Node {
 	return append(holders(search.drained, f), slices.DeleteFunc(slices.Clone(search.drained), func(n *api.Node) bool { return f.GetPathsAt()[n.GetName()] == "" })...)
 }
 
-// outlastsDrain objects unless the staying origins have what the draining ones can still give of a file.
-func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f handover) error {
+// outlastsDrain objects unless the staying origins have what the draining ones can still give of a file. It returns those that have.
+func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f handover) (takers []string, _ error) {
 	staying := svc.finalHashes(ctx, search.staying, f.File, f.Adler32)
 	stays := func(hash []byte) bool {
-		return len(hash) > 0 && staying.any(func(a *api.HashResponse) bool { return bytes.Equal(a.GetHash(), hash) })
+		return staying.any(func(a *api.HashResponse) bool { return agrees(a, hash) })
 	}
-	if stays(f.GetHash()) || staying.any((*api.HashResponse).GetFits) {
-		return nil
+	if takers = staying.who(func(a *api.HashResponse) bool { return a.GetFits() || agrees(a, f.GetHash()) }); len(takers) > 0 {
+		return takers, nil
 	}
-	drained := search.leavers(f.File)
-	leaving := svc.finalHashes(ctx, drained, f.File, f.Adler32)
+	leaving := svc.finalHashes(ctx, f.leavers, f.File, f.Adler32)
 	if f.Adler32 != nil && leaving.any(func(a *api.HashResponse) bool { return len(a.GetHash()) > 0 && !a.GetFits() }) {
 		staying = svc.finalHashes(ctx, search.staying, f.File, nil) // an origin of release 0.7 gives its hash whatever its checksum
 	}
-	wouldBeLost := func(a *api.HashResponse) bool {
-		isTheFile := a.GetFits() || len(a.GetHash()) > 0 && (len(f.GetHash()) == 0 || bytes.Equal(a.GetHash(), f.GetHash()))
-		return isTheFile && !stays(a.GetHash())
+	isTheFile := func(a *api.HashResponse) bool {
+		return a.GetFits() || len(a.GetHash()) > 0 && (len(f.GetHash()) == 0 || bytes.Equal(a.GetHash(), f.GetHash()))
 	}
+	wouldBeLost := func(a *api.HashResponse) bool { return isTheFile(a) && !stays(a.GetHash()) }
 	// A leaver's missing folder says nothing while it may hide the last good copy.
 	unchecked := len(f.GetHash()) == 0 && f.Adler32 == nil
-	firstCopyStays := unchecked && slices.ContainsFunc(f.past.Seen, func(origin string) bool {
+	firstCopyStays := unchecked && slices.ContainsFunc(slices.Concat(f.past.Stamped, f.past.Compared), func(origin string) bool {
 		return len(staying[origin].GetHash()) > 0
 	})
 	expected := func(origin string) bool {
 		return f.past.Expects(origin) || !firstCopyStays && !f.past.IsGoneFrom(origin)
 	}
-	if unsure := leaving.unsure(drained, expected); outOfSight(leaving[unsure]) {
-		return f.awayAt(unsure)
+	if unsure := leaving.unsure(f.leavers, expected); outOfSight(leaving[unsure]) {
+		return nil, f.awayAt(unsure)
 	} else if unsure == "" && !leaving.any(wouldBeLost) {
-		return nil
+		given := leaving.who(isTheFile)
+		if unchecked && !firstCopyStays && len(given) == 0 { // it has moved already, and any copy may be the file
+			return staying.who(isTheFile), nil
+		}
+		return staying.who(func(a *api.HashResponse) bool {
+			return slices.ContainsFunc(given, func(leaver string) bool { return agrees(a, leaving[leaver].GetHash()) })
+		}), nil
 	}
-	return fmt.Errorf("no origin but %s has shown the same bytes for %q of %s: copy it again", search.leaving, f.GetPath(), f.of)
+	return nil, fmt.Errorf("no origin but %s has shown the same bytes for %q of %s: copy it again", search.leaving, f.GetPath(), f.of)
 }
 
 // unasked returns the origins that may have a copy of a file, for all that its list could tell, and those that were left out of its first read.
 func (h *hasher) unasked(origins []*api.Node, f *api.File, past catalog.Past) []*api.Node {
 	return slices.DeleteFunc(slices.Clone(origins), func(n *api.Node) bool {
 		alike, _ := h.audited.Load(auditedCopy{f.GetId(), n.GetName()})
-		heard := len(f.GetOrigins()) > 0 || alike == nil && slices.Contains(past.Seen, n.GetName())
+		heard := len(f.GetOrigins()) > 0 || alike == nil && slices.Contains(past.Stamped, n.GetName())
 		return alike == true || n.GetDraining() && alike == nil || heard && !slices.Contains(past.LeftOut, n.GetName()) || slices.Contains(past.Gone, n.GetName())
 	})
 }

@@ -316,6 +316,9 @@ func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, o
 			f.Origins = nil // it may have moved to any leaver
 		}
 	}
+	for i := 0; i < len(search.drained) && err == nil; i++ {
+		err = svc.addLeaver(ctx, search.drained[i], doubted)
+	}
 	files := stays.lacking(doubted)
 	if err == nil && !search.anyDown { // what no origin has is not lost by retiring one
 		var leaves places

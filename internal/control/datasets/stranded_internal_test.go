@@ -53,7 +53,8 @@ func TestAnOldOriginCanBeDrainedOfAFileThatWasReplacedEverywhere(t *testing.T) {
 	}
 	for stays, want := range map[string]bool{"new": true, "other": false} {
 		search := &strandedSearch{drained: serve(replacedCopy{hash: "new", old: true}), staying: serve(replacedCopy{hash: stays})}
-		if got := svc.outlastsDrain(t.Context(), search, handover{File: &api.File{Path: "f", Adler32: new(uint32)}}) == nil; got != want {
+		_, err := svc.outlastsDrain(t.Context(), search, handover{File: &api.File{Path: "f", Adler32: new(uint32)}, leavers: search.drained})
+		if got := err == nil; got != want {
 			t.Errorf("where the copy that stays is %q, the drain passes: %v", stays, got)
 		}
 	}

@@ -36,6 +36,7 @@ func (svc *Service) Lead(ctx context.Context) {
 	chores.Go(func() { crash.Loop(ctx, svc.salvageLogs) })
 	chores.Go(func() { crash.Loop(ctx, svc.delivery.Lead) })
 	chores.Go(func() { crash.Loop(ctx, svc.Datasets.HashAhead) })
+	chores.Go(func() { crash.Loop(ctx, svc.Datasets.PlaceOrphans) })
 	chores.Wait()
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -72,14 +73,18 @@ func (g *guarded) List(ctx context.Context, name string, found func(Entry) error
 	if err := g.confine(name); err != nil {
 		return err
 	}
+	var begun atomic.Bool
 	err := g.backend.List(ctx, name, func(e Entry) error {
-		if !e.EmptyFolder {
+		if begun.Store(true); !e.EmptyFolder {
 			g.served.add(e.Path)
 		}
 		return found(e)
 	})
 	if errors.Is(err, ErrMissing) {
 		return g.prove(ctx, name, true)
+	}
+	if denied := errors.Is(err, errDenied) || errors.Is(err, errForbidden); denied && !begun.Load() && !errors.As(err, new(Closed)) {
+		return fmt.Errorf("%w: %w", Closed{name}, err) // a server does not say which folder on the way is closed
 	}
 	return err
 }
