@@ -26,7 +26,7 @@ So each delivery notes the reading that opened it, and `verify` follows one only
 ## Which failures fail `verify`
 
 Users clear a folder and deliver another task to it, or edit files there. Those deliveries stop when they are opened again. If the stores still have the outputs, nothing is lost by retiring the old storage: `verify` names them and passes, and they do not expire.
-It fails for a folder that has only copies, through `--drop-copies` or because jobs were removed from the grid. Those are opened first, so that they win a folder which two tasks have had.
+It fails for a folder that has only copies, through `--drop-copies` or because jobs were removed from the grid. [Its mark](whose-folder.md) says whose a folder is that two tasks have had.
 
 ## What is left
 
