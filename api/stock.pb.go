@@ -379,8 +379,9 @@ type Sighting struct {
 	Pilot         *Claims                `protobuf:"bytes,1,opt,name=pilot,proto3" json:"pilot,omitempty"` // checked by the relay
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	Report        *Report                `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"` // with no outcome while it runs, and OUTCOME_LOST if its pilot fell silent
-	Stuck         bool                   `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`  // its output is parked, and the relay gets nowhere with those that it has been given to carry
+	Report        *Report                `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`                      // with no outcome while it runs, and OUTCOME_LOST if its pilot fell silent
+	Stuck         bool                   `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`                       // its output is parked, and the relay gets nowhere with those that it has been given to carry
+	NoStores      bool                   `protobuf:"varint,6,opt,name=no_stores,json=noStores,proto3" json:"no_stores,omitempty"` // with stuck: the caches have not failed to give this one, so it waits only for the stores
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +447,13 @@ func (x *Sighting) GetReport() *Report {
 func (x *Sighting) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
+	}
+	return false
+}
+
+func (x *Sighting) GetNoStores() bool {
+	if x != nil {
+		return x.NoStores
 	}
 	return false
 }
@@ -648,13 +656,14 @@ const file_api_stock_proto_rawDesc = "" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x18\n" +
 	"\abinding\x18\x06 \x01(\fR\abinding\x12\x16\n" +
 	"\x06signer\x18\a \x01(\tR\x06signer\x12\x12\n" +
-	"\x04lend\x18\b \x01(\bR\x04lend\"\xa6\x01\n" +
+	"\x04lend\x18\b \x01(\bR\x04lend\"\xc3\x01\n" +
 	"\bSighting\x12%\n" +
 	"\x05pilot\x18\x01 \x01(\v2\x0f.tess.v1.ClaimsR\x05pilot\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12'\n" +
 	"\x06report\x18\x04 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12\x14\n" +
-	"\x05stuck\x18\x05 \x01(\bR\x05stuck\"e\n" +
+	"\x05stuck\x18\x05 \x01(\bR\x05stuck\x12\x1b\n" +
+	"\tno_stores\x18\x06 \x01(\bR\bnoStores\"e\n" +
 	"\rReturnRequest\x12/\n" +
 	"\tsightings\x18\x01 \x03(\v2\x11.tess.v1.SightingR\tsightings\x12#\n" +
 	"\rrelay_session\x18\x02 \x01(\tR\frelaySession\"\x99\x01\n" +

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"example.org/tess/internal/control/schedule"
@@ -76,4 +77,18 @@ func (s *Service) Expire(ctx context.Context, incarnation uint64) bool {
 func (s *Service) Storeless(ctx context.Context) bool {
 	some, _ := ask(ctx, s, func(r *reconciler) bool { return len(r.backlog.storeless) > 0 })
 	return some
+}
+
+// Told reports whether some attempt's pilot has said how far it is.
+func (s *Service) Told(ctx context.Context) bool {
+	some, _ := ask(ctx, s, func(r *reconciler) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(r.attempts)), func(a *attempt) bool { return a.usage != nil })
+	})
+	return some
+}
+
+// Knows reports whether a pilot has been heard of.
+func (s *Service) Knows(ctx context.Context, incarnation uint64) bool {
+	known, _ := ask(ctx, s, func(r *reconciler) bool { return r.pilots[incarnation] != nil })
+	return known
 }

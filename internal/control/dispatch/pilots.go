@@ -47,6 +47,8 @@ type pilot struct {
 	awaiting bool          // it is in lapses.awaiting
 	doubting bool          // it mentions attempts of which the log is being asked
 
+	undecided []schedule.AttemptID // handouts whose verdicts wait for its next request
+
 	health health.Pilot
 }
 
@@ -242,10 +244,9 @@ func (r *reconciler) isOver(p *pilot, id *api.AttemptID) bool {
 	if _, over := p.findOver(id); over {
 		return true
 	}
-	if !p.doubting {
-		p.doubting = true
-		asked := mentioned(p.request)
-		returns{r}.adoptFrom(p)
+	if !p.doubting && !slices.Contains(p.undecided, attemptID(id)) {
+		p.doubting, p.undecided = true, returns{r}.adoptFrom(p)
+		asked := slices.DeleteFunc(mentioned(p.request), func(id schedule.AttemptID) bool { return slices.Contains(p.undecided, id) })
 		r.log(&queue.Op{}, func(accepted bool) {
 			p.doubting = false
 			for _, id := range asked {
@@ -271,6 +272,7 @@ func mentioned(req *api.SyncRequest) (ids []schedule.AttemptID) {
 
 func (r *reconciler) takeRequest(p *pilot) {
 	r.logStays(p)
+	p.undecided = nil
 	if len(p.over) > 0 {
 		ids := mentioned(p.request)
 		p.over = slices.DeleteFunc(p.over, func(o overAttempt) bool { return !slices.Contains(ids, o.id) })

@@ -48,7 +48,8 @@ type reconciler struct {
 	relays    map[string]*relay        // by session
 	contact   map[string]*contact      // by region
 
-	distrusted *[]string // as of the directory; nil until an adoption needs them
+	adopting   map[schedule.JobID]int // how many of a job's handouts are on their way to the log, to go on
+	distrusted *[]string              // as of the directory; nil until an adoption needs them
 
 	blank *api.SyncResponse // is used again until one has news
 	fetch fetcher
@@ -78,7 +79,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r := &reconciler{
 		generation: g, health: health.New(cfg.Node.Log), attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
 		hidden: map[*attempt]hiddenSave{}, oversized: map[*attempt]bool{}, unsaved: unsavedAttempts{byTask: map[uint64]map[*attempt]uint32{}},
-		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, contact: map[string]*contact{},
+		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, contact: map[string]*contact{}, adopting: map[schedule.JobID]int{},
 		lapses: lapses{awaiting: map[*pilot]bool{}, givenUp: map[uint64]float64{}},
 	}
 	r.sites = &sites{generation: g, reenrol: r.reenrol, byName: map[string]*site{}, limited: map[uint64]map[string]bool{}}

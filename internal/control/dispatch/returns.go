@@ -7,7 +7,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/platform/auth"
 )
@@ -25,6 +24,7 @@ type sighted struct {
 	parked       bool     // its output is on its region's caches
 	carrier      *relay   // that takes that to the stores
 	stuckSince   float64  // when that relay first said that it gets nowhere
+	futileAt     float64  // and when a new run would last have got no further
 }
 
 // keeps reports whether a relay still stands by the reports that it has returned. Any call of Return says so, unless the leader refuses them all.
@@ -99,13 +99,15 @@ func (r returns) take(rel *relay, s *api.Sighting, short bool, verdict *api.Retu
 	if a := live(); a == nil && report.GetOutcome() == api.Outcome_OUTCOME_LOST && s.GetPilot().GetRegion() == rel.region && r.doubt(s) {
 		return
 	} else if a == nil {
-		op = r.adoption(s)
+		if op = r.adoption(s); op == nil {
+			return
+		}
 	} else if why := stock.Refusal(r.dir, s, a.task.User); why != "" {
 		r.abort(a, api.Cause_CAUSE_STOPPED, why)
 	} else if report.GetParked() == nil && stock.Reported(report) {
 		r.end(a, &queue.Op{Report: r.attribute(a, report)})
 	}
-	r.log(op, func(logged bool) {
+	r.logAdoption(op, func(logged bool) {
 		a := live()
 		switch {
 		case !logged:
@@ -113,7 +115,7 @@ func (r returns) take(rel *relay, s *api.Sighting, short bool, verdict *api.Retu
 		case a == nil || !stock.Reported(report):
 			*verdict = api.ReturnResponse_VERDICT_SETTLED
 			r.overtake(s.GetIncarnation(), report.GetId(), report.GetUsage())
-		case report.GetParked() != nil && !short && r.carries(rel, a, s.GetStuck()):
+		case report.GetParked() != nil && !short && r.carries(rel, a, s):
 			*verdict = api.ReturnResponse_VERDICT_CARRY
 		}
 		if a != nil && report.GetOutcome() != api.Outcome_OUTCOME_LOST {
@@ -127,67 +129,30 @@ func (r returns) take(rel *relay, s *api.Sighting, short bool, verdict *api.Retu
 }
 
 // carries reports whether a relay is to take a's parked output to the stores. One that is stuck gives way to one that is not.
-// If none can, the job runs again, unless its output would then find the stores full too.
-func (r returns) carries(rel *relay, a *attempt, stuck bool) bool {
+// If none can, the job runs again, unless a new output could not be stored either.
+func (r returns) carries(rel *relay, a *attempt, s *api.Sighting) bool {
+	stuck := s.GetStuck()
 	if other := a.carrier; other != nil && other.name != rel.name && r.keeps(other) && (stuck || a.stuckSince == 0) {
 		return false
 	}
 	a.carrier, a.stuckSince = rel, cmp.Or(a.stuckSince, r.now)
-	if !stuck {
+	wait := r.settings.GetMaxWaitS()
+	switch {
+	case !stuck:
 		a.stuckSince = 0
-	} else if r.now >= a.stuckSince+orphanLeases*r.lease() && !r.health.Stores.Full {
-		r.abort(a, api.Cause_CAUSE_GRID, "no relay could take its output from the caches to the stores")
+	case wait > 0 && r.now >= a.stuckSince+max(wait, orphanLeases*r.lease()):
+		r.abort(a, api.Cause_CAUSE_GRID, uncarried)
+	case r.health.Stores.Full || s.GetNoStores() && !r.mayCommitElsewhere(a):
+		a.futileAt = r.now // so the relay has time to find the stores, if they come back for all at once
+	case r.now >= max(a.stuckSince, a.futileAt)+orphanLeases*r.lease():
+		r.abort(a, api.Cause_CAUSE_GRID, uncarried)
 	}
 	return true
 }
 
-// adoption returns what to log for an attempt that is not live. For any but a handout that is nothing.
-func (r returns) adoption(s *api.Sighting) *queue.Op {
-	if id := attemptID(s.GetReport().GetId()); id.Handout != 0 {
-		if j := r.job(id.JobID); j != nil && cmp.Or(s.GetPilot().GetOnlyUser(), j.Task.Info.GetUser()) == j.Task.Info.GetUser() {
-			op := stock.Adoption(r.dir, r.distrustedTokens(), s, j)
-			op.Adopt.Begun = true
-			return op
-		}
-	}
-	return &queue.Op{}
-}
+const uncarried = "no relay could take its output from the caches to the stores"
 
-func (r returns) distrustedTokens() []string {
-	if r.distrusted == nil {
-		tokens, err := registry.Distrusted(r.db, r.dir)
-		r.check(err)
-		r.distrusted = &tokens
-	}
-	return *r.distrusted
-}
-
-// adoptFrom logs the handouts that p mentions and the leader has not heard of, as when its relays have lost their ledgers.
-func (r returns) adoptFrom(p *pilot) {
-	adopt := func(report *api.Report) {
-		id := report.GetId()
-		if _, over := p.findOver(id); id.GetHandout() != 0 && r.own(p, id) == nil && !over {
-			r.disenrol(p) // its room is not known until the log has answered
-			r.log(r.adoption(stock.SightingOf(&api.Ask{Pilot: p.claims(), Request: p.request}, report)), func(bool) { p.fresh = true })
-		}
-	}
-	for _, h := range p.request.GetHeld() {
-		report := &api.Report{Id: h.GetId(), Usage: h.GetUsage()}
-		if h.GetPhase() == api.Held_PHASE_UPLOADING {
-			report.Parked = &api.Parked{}
-		}
-		adopt(report)
-	}
-	for _, report := range p.request.GetReports() {
-		adopt(report)
-	}
-}
-
-// adopted has the scheduler hear of a handout that has become live. Its pilot's last request may be from before it started.
-func (r returns) adopted(a *attempt) {
-	a.vouchedUntil = r.now + vouchLeases*r.lease()
-	if p := a.pilot; p.request != nil && !p.expired {
-		r.disenrol(p)
-		p.fresh = true
-	}
+func (r returns) mayCommitElsewhere(a *attempt) bool {
+	j := r.job(a.id.JobID)
+	return j != nil && r.committedSince(j.Piece(a.id.Piece, a.end), a.stuckSince) != nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/health"
+	"example.org/tess/internal/control/queue"
 )
 
 // Attempts that stay stuck on a troubled pilot become orphans, as a silent pilot's do: they are given up only when another pilot takes their jobs.
@@ -67,7 +68,13 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 	if may, anywhere := piece.Past().MayLeaveForStores(a.phase != api.Held_PHASE_FETCHING); anywhere || !may {
 		return nil, may
 	}
-	for _, name := range r.health.CommittedSince(a.stall.Since) {
+	sites = r.committedSince(piece, a.stall.Since)
+	return sites, sites != nil
+}
+
+// committedSince returns the sites that have, of those at which a piece may run.
+func (r *reconciler) committedSince(piece *queue.Piece, since float64) (sites []string) {
+	for _, name := range r.health.CommittedSince(since) {
 		if !slices.ContainsFunc(piece.Needs.GetTags(), func(tag string) bool {
 			only := api.TagSites(tag)
 			return only != nil && !slices.Contains(only, name)
@@ -75,7 +82,7 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 			sites = append(sites, name)
 		}
 	}
-	return sites, sites != nil
+	return sites
 }
 
 // giveUp ends an orphan. One that was stuck is its machine's fault, so that its job keeps away from there.

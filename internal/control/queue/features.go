@@ -36,7 +36,7 @@ func (q *Queue) Needed() uint32 {
 func (c *Command) past09() bool {
 	return c.GetVersion() == formatPast09 || c.rereads() ||
 		c.GetSubmit().GetInfo().GetSteps() != 0 || c.GetStart().GetInfo().GetSteps() != 0 ||
-		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetCause() == api.Cause_CAUSE_BARRED }) ||
+		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetCause() == api.Cause_CAUSE_BARRED || op.GetAdopt().GetMeasured() }) ||
 		c.GetJudge() != nil || c.GetSubmit().GetInfo().GetSpec().GetNeedsVerdict()
 }
 

@@ -2006,6 +2006,8 @@ type Adopt struct {
 	Finished      bool                   `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"` // it goes on only to store its output
 	Refusal       string                 `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`    // why it must come to nothing, if the registry has a reason
 	Begun         bool                   `protobuf:"varint,5,opt,name=begun,proto3" json:"begun,omitempty"`       // like any job that runs, it is stopped neither by a quota nor by a hold of the grid's own
+	Measured      bool                   `protobuf:"varint,6,opt,name=measured,proto3" json:"measured,omitempty"` // the leader has compared it with the job's other attempts and saves, by what pilots have told. Otherwise their ages decide.
+	Behind        bool                   `protobuf:"varint,7,opt,name=behind,proto3" json:"behind,omitempty"`     // with measured: the job has got further without it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2073,20 @@ func (x *Adopt) GetRefusal() string {
 func (x *Adopt) GetBegun() bool {
 	if x != nil {
 		return x.Begun
+	}
+	return false
+}
+
+func (x *Adopt) GetMeasured() bool {
+	if x != nil {
+		return x.Measured
+	}
+	return false
+}
+
+func (x *Adopt) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -6356,13 +6372,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05tasks\x18\x02 \x03(\v2\x14.tess.v1.StockedJobsR\x05tasks\"9\n" +
 	"\tStockPage\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x12\n" +
-	"\x04jobs\x18\x02 \x03(\fR\x04jobs\"\xa2\x01\n" +
+	"\x04jobs\x18\x02 \x03(\fR\x04jobs\"\xd6\x01\n" +
 	"\x05Adopt\x12$\n" +
 	"\x03run\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x03run\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\bR\bfinished\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x14\n" +
-	"\x05begun\x18\x05 \x01(\bR\x05begun\"[\n" +
+	"\x05begun\x18\x05 \x01(\bR\x05begun\x12\x1a\n" +
+	"\bmeasured\x18\x06 \x01(\bR\bmeasured\x12\x16\n" +
+	"\x06behind\x18\a \x01(\bR\x06behind\"[\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x14\n" +

@@ -160,6 +160,7 @@ func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool,
 	ahead := func(other *Run) bool {
 		return other.Live() && h.GetSavedS()+age(other) >= max(age(c.GetRun()), c.GetReport().GetUsage().GetSavedS())
 	}
+	younger := len(h.GetPieces()) > 0 || !c.GetFinished() && slices.ContainsFunc(h.GetRuns(), ahead)
 	switch {
 	case h.output() != nil:
 		return api.Cause_CAUSE_OUTRUN, "another attempt committed first"
@@ -171,7 +172,9 @@ func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool,
 		return api.Cause_CAUSE_STOPPED, c.GetRefusal()
 	case !commits && c.GetReport().GetOutcome() != api.Outcome_OUTCOME_UNSPECIFIED:
 		return api.Cause_CAUSE_STOPPED, "its pilot reported no stored output of the whole job"
-	case !commits && (len(h.GetPieces()) > 0 || !c.GetFinished() && slices.ContainsFunc(h.GetRuns(), ahead)):
+	case !commits && c.GetMeasured() && (c.GetBehind() || !c.GetFinished() && len(h.GetPieces()) > 0):
+		return api.Cause_CAUSE_OUTRUN, "another attempt had got further when the leader heard of it"
+	case !commits && !c.GetMeasured() && younger:
 		return api.Cause_CAUSE_OUTRUN, "another attempt was under way when the leader heard of it"
 	}
 	if reason := books(s).overQuota(t, quota); reason != "" && at == waiting && !c.GetBegun() {
@@ -185,7 +188,7 @@ func heldByTheGrid(t *task, h *History) bool {
 	return t.progress.GetHold() != "" && !ByHand(t.progress.GetHold()) && !ByHand(h.GetReason())
 }
 
-// admit makes a handout its job's only live attempt, and commits it if it has a report. Only one that commits may meet pieces.
+// admit makes a handout its job's only live attempt, and commits it if it has a report. Only one that has finished may meet pieces.
 func (s stocking) admit(t *task, h *History, run *Run, r *api.Report) {
 	a, job := run.GetAttempt(), r.GetId().GetJob()
 	for i, other := range h.GetRuns() {

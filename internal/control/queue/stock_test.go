@@ -85,3 +85,26 @@ func TestAHandoutThatIsFarOnReturnsToAJobThatHasBeenCut(t *testing.T) {
 	next, _ := rest.Progress()
 	bugtest.Shows(t, len(j.Earlier) == 2 && rest.Waiting && len(rest.Earlier) == 0 && next == 5, "5320: the later piece knows nothing of the steps that are saved", next)
 }
+
+// Bug 7407. If the output is then lost, the job starts whole, under a number that no piece has had.
+func TestAFinishedHandoutTakesThePlaceOfItsJobsPieces(t *testing.T) {
+	for _, outcome := range []api.Outcome{api.Outcome_OUTCOME_SUCCEEDED, api.Outcome_OUTCOME_SYSTEM_FAULT} {
+		m, info := newMember(t), newInfo("ann", 1)
+		info.Spec.Program.Slices = 40
+		task := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).ID
+		m.do(&Command{Kind: &Command_AddStock{&AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0}}}}}})
+		piece := bindOp(&api.AttemptID{Task: task, Attempt: 1}, 2)
+		piece.Bind.Attempt.EndStep, piece.Bind.Attempt.Steps = 5, 40
+		id := api.NewHandout(&api.AttemptID{Task: task, Attempt: 1}, 7)
+		m.do(batchCommand(0, piece, &Op{Adopt: &Adopt{Run: bindOp(id, 1).GetBind(), Report: &api.Report{}, Finished: true, Measured: true}}))
+		if j := m.job(task, 0); j.Earlier[0].Live() || !j.Earlier[1].Live() || len(j.WaitingPieces(0, 40)) > 0 {
+			t.Fatalf("the job has %v", j.History)
+		}
+		m.do(batchCommand(0, &Op{Report: &api.Report{Id: id, Outcome: outcome, Stored: stored(id, 1)}}))
+		j := m.job(task, 0)
+		again := j.Waiting && j.Piece(0, 40).Whole() && j.NextAttempt == 2
+		if done := outcome == api.Outcome_OUTCOME_SUCCEEDED; done != (j.State == Committed) || done == again {
+			t.Errorf("after %v the job is %s: %v", outcome, j.State, j.History)
+		}
+	}
+}

@@ -39,6 +39,7 @@ type returner struct {
 	line       line
 	turns      chan struct{} // has a token for each output under way
 	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
+	unread     sync.Map      // by api.AttemptKey: those of them that the caches failed to give at the last try
 	spare      sync.Map      // by api.AttemptKey: the reports, as they were, of those that are stored and not yet settled
 	headway    headway
 	asked      time.Time     // when the leader was last asked for all verdicts
@@ -98,8 +99,9 @@ func (rt *returner) tell(ctx context.Context, part *stock.Part) {
 	req, stuck := &api.ReturnRequest{RelaySession: rt.session}, rt.headway.stuck(rt.node.Directory().Lease())
 	for _, s := range part.Sightings {
 		if s.GetReport().GetParked() != nil {
+			_, unread := rt.unread.Load(s.GetReport().GetId().Key())
 			s = proto.CloneOf(s)
-			s.Stuck, s.Report.Parked = stuck, &api.Parked{Size: s.GetReport().GetParked().GetSize()}
+			s.Stuck, s.NoStores, s.Report.Parked = stuck, stuck && !unread, &api.Parked{Size: s.GetReport().GetParked().GetSize()}
 		}
 		req.Sightings = append(req.Sightings, s)
 	}
@@ -180,7 +182,8 @@ func (rt *returner) discard(ctx context.Context, report *api.Report) {
 
 // carry goes on for as long as the leader wants the output, unless the caches have lost it or the stores refuse it.
 func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.Stored, _ error) {
-	read := &progress{headway: &rt.headway}
+	read, key := &progress{headway: &rt.headway}, report.GetId().Key()
+	defer rt.unread.Delete(key)
 	read.left.Store(2 * report.GetParked().GetSize())
 	for failures := 0; ; failures++ {
 		narrowed, done, err := rt.awaitTurn(ctx, report.GetParked().GetSize(), failures)
@@ -188,12 +191,13 @@ func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.
 			return nil, err
 		}
 		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), read, func(p *parcel.Parcel) (err error) {
+			rt.unread.Delete(key)
 			stored, err = rt.stores.Put(narrowed, report.GetParked().GetOutputCapability(), api.AttemptObject(report.GetId()), p)
 			return err
 		})
 		done()
 		final := slices.ContainsFunc([]error{nil, checkpoint.ErrLost, storeclient.ErrGone, storeclient.ErrRefused, storeclient.ErrTooLarge}, func(e error) bool { return errors.Is(err, e) })
-		if final || !sleep(ctx, rt.node.Directory().Lease()/looksPerLease, nil) {
+		if rt.unread.Store(key, true); final || !sleep(ctx, rt.node.Directory().Lease()/looksPerLease, nil) {
 			return stored, err
 		}
 	}
