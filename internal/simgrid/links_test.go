@@ -3,16 +3,11 @@ package simgrid
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/simgrid/simnet"
 )
 
@@ -28,16 +23,10 @@ func (g *grid) capLink(region string, link simnet.Link) {
 	must(g.admin.Admin.Apply(context.Background(), &api.ApplyRequest{Layout: g.layout}))
 }
 
-// metric reads one of a server's that has no labels.
-func (g *grid) metric(m *machine, name string) float64 {
-	dialer := must(dial.On(g.desk, g.invitation(m).GetCa(), ""))
-	request := must(http.NewRequestWithContext(context.Background(), http.MethodGet, "https://"+m.Address+"/metrics", nil))
-	resp, err := (&http.Client{Transport: dialer.Bulk(api.ParseRole(m.Role))}).Do(request)
-	check(err)
-	defer resp.Body.Close()
-	_, rest, _ := strings.Cut(string(must(io.ReadAll(resp.Body))), "\n"+name+" ")
-	value, _, _ := strings.Cut(rest, "\n")
-	return must(strconv.ParseFloat(value, 64))
+// sentFrom counts all the bytes that have left a region by its link.
+func (g *grid) sentFrom(region string) (bytes int64) {
+	g.net.Change(func() { bytes = g.regions[region].out.Carried })
+	return bytes
 }
 
 // sumNew runs a short job on each file of a new dataset, checks them all, and returns how long the task took.
@@ -92,20 +81,19 @@ func TestCommitsPassTheCopiesThatFollowACut(t *testing.T) {
 		g.within(20*time.Second, "the jobs have committed", func() { u.finish(task) })
 		g.within(5*time.Second, "new ones have too", func() { u.finish(u.submit(&api.TaskSpec{Count: 8, Program: making("whose", 1)})) })
 		time.Sleep(time.Until(healed.Add(api.Duration(1.5 * jobs * size / rate))))
-		var copied, carried int64
+		copied, carried := int64(0), g.sentFrom("r0")
 		for _, n := range must(g.check()).GetNodes() {
 			if n.GetNode().GetRole() == api.Role_ROLE_STORE && n.GetNode().GetRegion() == "" {
 				copied += n.GetStatus().GetUsedBytes()
 			}
 		}
-		g.net.Change(func() { carried = g.regions["r0"].out.Carried })
-		if g.note("the centre has %d bytes, and %d have crossed", copied, carried); copied < jobs*size || carried > 1.5*jobs*size {
+			if g.note("the centre has %d bytes, and %d have crossed", copied, carried); copied < jobs*size || carried > 1.5*jobs*size {
 			g.failf("the centre has %d bytes of the %d, and %d have crossed", copied, jobs*size, carried)
 		}
 	})
 }
 
-// A region with one store parks its outputs during a cut. That store has them too, and repairs them while the relays carry them.
+// Bug 6106. A region with one store parks its outputs during a cut. That store has them too, and must leave them to those who carry them.
 func TestParkedOutputsCrossOnceAndTheSmallDoNotWaitForTheLarge(t *testing.T) {
 	simulate(t, 1, func(g *grid) {
 		const large, size, rate = 24, 400_000, 200e3
@@ -118,11 +106,11 @@ func TestParkedOutputsCrossOnceAndTheSmallDoNotWaitForTheLarge(t *testing.T) {
 		g.net.Cut(func(from, to string) bool { return g.named[from].Region == "r0" && g.named[to].Region == "" })
 		time.Sleep(3 * lease)
 		g.net.Cut(nil)
-		healed := time.Now()
+		healed, before := time.Now(), g.sentFrom("r0")
 		u.finish(plots)
 		small := time.Since(healed)
 		u.finish(skim)
-		all, crossed := time.Since(healed), g.metric(g.named["r0-store-0"], "tess_store_sent_bytes_total")/(large*size)
+		all, crossed := time.Since(healed), float64(g.sentFrom("r0")-before)/(large*size)
 		if g.note("the small took %v, all took %v, and %.2f times their bytes crossed", small, all, crossed); small > all*2/3 || crossed > 1.15 {
 			g.failf("the small took %v of %v, and %.2f times the bytes crossed", small, all, crossed)
 		}

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +31,10 @@ const (
 	nearTries = 8
 )
 
-var errPeerChanged = errors.New("a store has joined, stopped or started again")
+var (
+	errPeerChanged = errors.New("a store has joined, stopped or started again")
+	errOwned       = errors.New("its upload has yet to end")
+)
 
 // survey asks about every object whenever the view has changed. A store that is away for a moment only interrupts it.
 func (s *server) survey(ctx context.Context) error {
@@ -329,11 +334,13 @@ func (r repair) wants(holders, stores []*api.Node) bool {
 // mend copies an object until its holders are as many, and as far apart, as the policy wants and the stores that are up allow.
 // Until it has been tried for some time, it goes no further than a store that may only be restarting, so that no link is crossed in vain.
 // Nor does a further copy ever go on to another region because the centre was silent: it would need the same link.
+// An upload that has had no receipt belongs to its pilot or relay, which is still sending it, perhaps by another store. Repair takes it across no link.
 func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
 	unanswered := false
 	known := r.backlog.entry(id)
 	ctx = context.WithValue(ctx, ownerKey{}, known.owner)
+	owned := sync.OnceValue(func() bool { return known.owner != "" && r.unconfirmed(ctx, id.Key) })
 	peers, furthest := r.racer.Paces.Prefer(r.partners(id.Key), outlier.Slow, r.standsIn), placement.Foreign
 	if placement.Apart(holders) { // so a further copy may be at this site, and need cross no link
 		slices.SortStableFunc(peers, func(a, b *api.Node) int { return int(placement.To(a, r.Region) - placement.To(b, r.Region)) })
@@ -341,6 +348,10 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 	for i, peer := range peers {
 		name, distance := peer.GetName(), placement.To(peer, r.Region)
 		if distance > furthest || !r.view.policy.Adds(holders, peer) {
+			continue
+		}
+		if peer.GetRegion() != r.Region && placement.Among(r.view.up, peer) && owned() {
+			failure = cmp.Or(failure, errOwned)
 			continue
 		}
 		awaited := r.view.restarting[name]
@@ -367,7 +378,7 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 			furthest = distance
 		}
 	}
-	if failure != nil && ctx.Err() == nil {
+	if failure != nil && !errors.Is(failure, errOwned) && ctx.Err() == nil {
 		r.repairWarnings.Do(func() { r.Log.Warn("repair is incomplete, and will be tried again", "error", failure) })
 	}
 	left := r.left(id, holders, failure)
