@@ -69,9 +69,20 @@ func (r returns) adoption(s *api.Sighting) *queue.Op {
 		if !known {
 			return nil
 		}
-		op.Adopt.Measured, op.Adopt.Behind = true, behind
+		if op.Adopt.Measured, op.Adopt.Behind = true, behind; !behind {
+			r.undoUnseen(j)
+		}
 	}
 	return op
+}
+
+// undoUnseen ends the bindings that never reached their pilots, which would otherwise be on record as having run until now.
+func (r returns) undoUnseen(j *queue.Job) {
+	for _, run := range j.Earlier {
+		if a := r.attemptOf(run); a != nil && !a.seen && !run.Handout() && r.hasAsked(a.pilot) {
+			r.end(a, &queue.Op{Undo: wireID(a.id)})
+		}
+	}
 }
 
 func goesOn(op *queue.Op) bool {

@@ -30,11 +30,12 @@ import (
 const sessionLife = 24 * time.Hour
 
 // Line 0 to the leader is left to the few bytes that keep leases. Each of the next workLines has a push and a pull
-// under way, so that nothing waits a round trip for the one before it. The next carries what nobody waits for, and the last the ledger.
+// under way, so that nothing waits a round trip for the one before it. The next carries what nobody waits for.
+// The rest carry the ledger, since on a link that loses packets each gets only a little.
 const (
-	workLines  = 3
-	bulkLine   = workLines + 1
-	ledgerLine = bulkLine + 1
+	workLines   = 3
+	bulkLine    = workLines + 1
+	ledgerLines = 4
 )
 
 type relay struct {
@@ -103,7 +104,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	r.gauge("tess_relay_pilots", "Pilots with a request waiting at this relay.", func() int { return len(r.polls) })
 	r.gauge("tess_relay_stock_jobs", "Jobs in the region's stock that this relay could start with no leader.", r.ledger.Stocked)
 	r.gauge("tess_relay_kept_reports", "Reports that this relay keeps until a leader has them.", r.ledger.Reports)
-	loops := []func(context.Context) error{r.announce, r.handed.keep, r.vouch, r.provide, r.watch, r.writeLedger}
+	loops := []func(context.Context) error{r.announce, r.handed.keep, r.vouch, r.provide, r.watch, r.writeLedger, r.returnSightings}
 	onLine := func(line int, loop func(context.Context) error) {
 		loops = append(loops, func(ctx context.Context) error { return loop(dial.OnLine(ctx, line)) })
 	}
@@ -113,7 +114,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	onLine(bulkLine, r.pushRenewals)
 	onLine(bulkLine, r.restock)
-	onLine(ledgerLine, r.returnSightings)
 	return n.Serve(ctx, loops...)
 }
 

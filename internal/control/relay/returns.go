@@ -18,6 +18,7 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/turn"
 )
@@ -32,7 +33,6 @@ const (
 // A returner tells the leader what the ledger has seen, and takes parked outputs to the stores.
 type returner struct {
 	*relay
-	sender
 	caches     *checkpoint.Client
 	stores     *storeclient.Client
 	crossings  *crossing.Turns
@@ -42,6 +42,7 @@ type returner struct {
 	unread     sync.Map      // by api.AttemptKey: those of them that the caches failed to give at the last try
 	spare      sync.Map      // by api.AttemptKey: the reports, as they were, of those that are stored and not yet settled
 	headway    headway
+	backlog    chan struct{} // more waits than one line carries
 	asked      time.Time     // when the leader was last asked for all verdicts
 	asking     time.Duration // that this took
 	working    sync.WaitGroup
@@ -54,22 +55,36 @@ func (r *relay) returnSightings(ctx context.Context) error {
 	defer toCaches.CloseIdleConnections()
 	defer toStores.CloseIdleConnections()
 	rt := &returner{relay: r, stores: storeclient.New(toStores, n.Directory), turns: make(chan struct{}, carriers), crossings: crossing.New(n.Role, n.Region, n.Directory)}
+	rt.backlog = make(chan struct{}, 1)
 	rt.stores.Region = n.Region
 	rt.caches = checkpoint.NewClient(liveness.NewClient(toCaches), rt.stores.HTTP(), n.Region, n.Directory)
 	defer rt.working.Wait()
-	for sleep(ctx, n.Directory().Lease()/looksPerLease, r.toReturn) {
-		for part := rt.next(); part != nil && ctx.Err() == nil; part = rt.next() {
-			rt.tell(ctx, part)
-			if part.Bytes < rt.size.Size()/2 && len(part.Sightings) < maxBatch/2 { // so that more gathers
-				sleep(ctx, min(longestPause, n.Directory().Lease()/60), nil)
-			}
-		}
+	for line := 1; line < ledgerLines; line++ {
+		rt.working.Go(func() { rt.returnParts(ctx, bulkLine+1+line, rt.backlog) })
 	}
+	rt.returnParts(ctx, bulkLine+1, r.toReturn)
 	return ctx.Err()
 }
 
+// returnParts sends what waits, each time that it is woken. It wakes another line if a part is full.
+func (rt *returner) returnParts(ctx context.Context, line int, wake <-chan struct{}) {
+	for s := new(sender); sleep(ctx, rt.node.Directory().Lease()/looksPerLease, wake); {
+		for part := rt.next(s.size.Size()); part != nil && ctx.Err() == nil; part = rt.next(s.size.Size()) {
+			full := part.Bytes >= s.size.Size() || len(part.Sightings) >= maxBatch
+			if full {
+				signal(rt.backlog)
+			}
+			if rt.tell(ctx, line, part, s); !full && wake == rt.backlog {
+				break
+			} else if !full { // so that more gathers
+				sleep(ctx, min(longestPause, rt.node.Directory().Lease()/60), nil)
+			}
+		}
+	}
+}
+
 // next returns nil unless the leader is to be called. After a time alone it is, even with nothing, so that a new one knows to wait for the other regions.
-func (rt *returner) next() *stock.Part {
+func (rt *returner) next(room int) *stock.Part {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	if !rt.led || rt.silent() {
@@ -86,16 +101,19 @@ func (rt *returner) next() *stock.Part {
 		rt.ledger.AskAgain()
 		rt.asked, rt.asking = time.Now(), 0
 	}
-	part := rt.ledger.NextPart(maxBatch, rt.size.Size())
-	if len(part.Sightings) == 0 && rt.owed == nil && (sightings == 0 || time.Since(rt.paid) < gap) {
-		rt.ledger.Returned(part, true)
+	part := rt.ledger.NextPart(maxBatch, room)
+	if len(part.Sightings) > 0 {
+		return part
+	}
+	rt.ledger.Returned(part, true)
+	if due := rt.owed != nil && !rt.ledger.Owes() || sightings > 0 && time.Since(rt.paid) >= gap; !due {
 		return nil
 	}
-	return part
+	return rt.ledger.NextPart(0, 0)
 }
 
 // tell returns a part of the ledger, and follows the leader's verdicts.
-func (rt *returner) tell(ctx context.Context, part *stock.Part) {
+func (rt *returner) tell(ctx context.Context, line int, part *stock.Part, via *sender) {
 	req, stuck := &api.ReturnRequest{RelaySession: rt.session}, rt.headway.stuck(rt.node.Directory().Lease())
 	for _, s := range part.Sightings {
 		if s.GetReport().GetParked() != nil {
@@ -106,14 +124,13 @@ func (rt *returner) tell(ctx context.Context, part *stock.Part) {
 		req.Sightings = append(req.Sightings, s)
 	}
 	began := time.Now()
-	resp, err := rt.returns.Return(rt.patient(ctx), req)
-	if rt.ended(ctx, part.Bytes, began, err); err == nil && part.Repeats > 0 {
-		rt.asking += time.Since(began) * time.Duration(part.Repeats) / time.Duration(len(part.Sightings))
-	}
+	resp, err := rt.returns.Return(rt.patient(dial.OnLine(ctx, line)), req)
+	via.ended(ctx, part.Bytes, began, err)
 	rt.change(func() {
 		if rt.ledger.Returned(part, err == nil); err != nil {
 			return
 		}
+		rt.asking += time.Since(began) * time.Duration(part.Repeats) / time.Duration(max(len(part.Sightings), 1))
 		for i, verdict := range resp.GetVerdicts()[:min(len(part.Sightings), len(resp.GetVerdicts()))] {
 			s := part.Sightings[i]
 			if verdict == api.ReturnResponse_VERDICT_SETTLED {

@@ -47,7 +47,7 @@ func withParked(t *testing.T, id *api.AttemptID) (*returner, func(slowLeader), *
 	rt.ledger.Keep(0, &api.Ask{Request: &api.SyncRequest{}}, []*api.Report{{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Parked: &api.Parked{Size: 1}}})
 	return rt, func(l slowLeader) {
 		rt.returns = l
-		rt.tell(t.Context(), rt.ledger.NextPart(maxBatch, rt.size.Size()))
+		rt.tell(t.Context(), 0, rt.ledger.NextPart(maxBatch, 1<<20), new(sender))
 		rt.working.Wait()
 	}, discards
 }
