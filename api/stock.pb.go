@@ -172,6 +172,7 @@ type StockedJobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Jobs          []uint32               `protobuf:"varint,2,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"` // in a List
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +219,13 @@ func (x *StockedJobs) GetJobs() []uint32 {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *StockedJobs) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
 }
 
 type Tickets struct {
@@ -641,10 +649,11 @@ const file_api_stock_proto_rawDesc = "" +
 	"\x05Stock\x12*\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x14.tess.v1.StockedJobsR\x05tasks\x12\x16\n" +
 	"\x06signer\x18\x02 \x01(\tR\x06signer\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"5\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"I\n" +
 	"\vStockedJobs\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04jobs\x18\x02 \x03(\rR\x04jobs\"N\n" +
+	"\x04jobs\x18\x02 \x03(\rR\x04jobs\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\"N\n" +
 	"\aTickets\x12)\n" +
 	"\atickets\x18\x01 \x03(\v2\x0f.tess.v1.TicketR\atickets\x12\x18\n" +
 	"\acovered\x18\x02 \x01(\rR\acovered\"\xf2\x01\n" +

@@ -39,7 +39,8 @@ func (s stocks) List(ctx context.Context, _ *api.ListStockRequest) (*api.Stock, 
 		if slices.Contains(banned, v.Info.GetUser()) {
 			return err
 		}
-		if listed.Add(v.ID, ids[i].Job); !slices.Contains(regions, region) {
+		listed.Add(v.ID, ids[i].Job)
+		if listed.Tasks[len(listed.Tasks)-1].User = v.Info.GetUser(); !slices.Contains(regions, region) {
 			unlogged = append(unlogged, ids[i])
 		}
 		return err

@@ -35,18 +35,18 @@ func (a jobID) compare(b jobID) int {
 // A Ledger is one relay's tickets, and what it has seen of attempts. Its times are in leases, from any start.
 // The messages that it takes and gives are shared, and must not be modified.
 type Ledger struct {
-	opened      bool
-	caughtUp    float64 // from when it may hand out. What it read from its disk may be old, until a leader or all the pilots have spoken.
-	tickets     map[jobID]*api.Ticket
-	ticketBytes int
-	lacking     map[uint64]bool       // by task, whether the caches have yet to get what its jobs bring. Tasks that were read from the disk have no entry.
-	seen        map[jobID][]*sighting // oldest first
-	sightings   int
-	pilots      map[uint64]*pilot // by incarnation
-	counter     *counter          // nil until a handout is asked for, and whenever tickets have come since
-	searches    int               // of the counter, so far
-	changes     []*api.LedgerEntry
-	errands     errands
+	opened    bool
+	caughtUp  float64 // from when it may hand out. What it read from its disk may be old, until a leader or all the pilots have spoken.
+	tickets   map[jobID]*api.Ticket
+	room      room
+	lacking   map[uint64]bool       // by task, whether the caches have yet to get what its jobs bring. Tasks that were read from the disk have no entry.
+	seen      map[jobID][]*sighting // oldest first
+	sightings int
+	pilots    map[uint64]*pilot // by incarnation
+	counter   *counter          // nil until a handout is asked for, and whenever tickets have come since
+	searches  int               // of the counter, so far
+	changes   []*api.LedgerEntry
+	errands   errands
 }
 
 type sighting struct {
@@ -74,6 +74,7 @@ type pilot struct {
 // Open returns the ledger that some changes have left.
 func Open(changes []*api.LedgerEntry) *Ledger {
 	l := &Ledger{tickets: map[jobID]*api.Ticket{}, lacking: map[uint64]bool{}, seen: map[jobID][]*sighting{}, pilots: map[uint64]*pilot{}}
+	l.room = room{most: maxTicketBytes, byUser: map[string]int{}, byTask: map[holder]int{}}
 	for _, e := range changes {
 		if s := e.GetSeen(); s != nil && !Reported(s.GetReport()) { // until its pilot is heard
 			e = &api.LedgerEntry{Seen: lost(s)}
@@ -92,10 +93,11 @@ func (l *Ledger) apply(e *api.LedgerEntry) {
 		l.opened = true
 	case e.GetTicket() != nil:
 		job := jobOf(e.GetTicket().GetId())
-		l.ticketBytes += len(e.GetTicket().GetBinding()) - len(l.tickets[job].GetBinding())
+		l.room.count(l.tickets[job], -1)
+		l.room.count(e.GetTicket(), +1)
 		l.tickets[job], l.counter = e.GetTicket(), nil
 	case e.GetDropped() != nil:
-		l.ticketBytes -= len(l.tickets[jobOf(e.GetDropped())].GetBinding())
+		l.room.count(l.tickets[jobOf(e.GetDropped())], -1)
 		delete(l.tickets, jobOf(e.GetDropped()))
 	case e.GetSeen() != nil:
 		l.see(&sighting{Sighting: e.GetSeen()})
@@ -168,12 +170,13 @@ func (l *Ledger) Listed(stock *api.Stock) (missing *api.Stock) {
 		l.apply(&api.LedgerEntry{Opened: true})
 	}
 	missing, unlisted := &api.Stock{}, maps.Clone(l.tickets)
-	tasks := map[uint64]bool{}
+	tasks, largest := map[uint64]bool{}, l.room.largest()
 	for _, some := range stock.GetTasks() {
 		tasks[some.GetTask()] = true
+		wanted := l.room.wants(holder{some.GetUser(), some.GetTask()}, largest)
 		for _, number := range some.GetJobs() {
 			job := jobID{some.GetTask(), number}
-			if t := unlisted[job]; t == nil && l.ticketBytes < maxTicketBytes || t != nil && t.GetSigner() != stock.GetSigner() {
+			if t := unlisted[job]; t == nil && wanted || t != nil && t.GetSigner() != stock.GetSigner() {
 				missing.Add(job.task, job.job)
 			}
 			delete(unlisted, job)
@@ -186,12 +189,13 @@ func (l *Ledger) Listed(stock *api.Stock) (missing *api.Stock) {
 	return missing
 }
 
-// Add takes tickets, and reports whether there is room for more.
+// Add takes tickets, and reports whether there is room for more like the last.
 func (l *Ledger) Add(tickets []*api.Ticket) bool {
 	for _, t := range tickets {
 		l.apply(&api.LedgerEntry{Ticket: t})
 	}
-	return l.ticketBytes < maxTicketBytes
+	l.makeRoom()
+	return len(tickets) == 0 || l.room.wants(holderOf(tickets[len(tickets)-1]), l.room.largest())
 }
 
 // Drop forgets the ticket of an attempt's job, which no longer waits.
