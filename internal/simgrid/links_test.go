@@ -81,13 +81,14 @@ func TestCommitsPassTheCopiesThatFollowACut(t *testing.T) {
 		g.within(20*time.Second, "the jobs have committed", func() { u.finish(task) })
 		g.within(5*time.Second, "new ones have too", func() { u.finish(u.submit(&api.TaskSpec{Count: 8, Program: making("whose", 1)})) })
 		time.Sleep(time.Until(healed.Add(api.Duration(1.5 * jobs * size / rate))))
-		copied, carried := int64(0), g.sentFrom("r0")
+		var copied int64
 		for _, n := range must(g.check()).GetNodes() {
 			if n.GetNode().GetRole() == api.Role_ROLE_STORE && n.GetNode().GetRegion() == "" {
 				copied += n.GetStatus().GetUsedBytes()
 			}
 		}
-			if g.note("the centre has %d bytes, and %d have crossed", copied, carried); copied < jobs*size || carried > 1.5*jobs*size {
+		carried := g.sentFrom("r0")
+		if g.note("the centre has %d bytes, and %d have crossed", copied, carried); copied < jobs*size || carried > 1.5*jobs*size {
 			g.failf("the centre has %d bytes of the %d, and %d have crossed", copied, jobs*size, carried)
 		}
 	})
