@@ -74,6 +74,7 @@ func newControlCommand() *cobra.Command {
 	f.Var((*units.Duration)(&o.Soak), "soak", "also run at half of peak for this long, watching the leader's memory")
 	f.IntVar(&o.Nights, "nights", 0, "also run so many nights at full speed, removing each night's tasks a week later")
 	f.IntVar(&o.NightJobs, "night-jobs", 2_000_000, "jobs in each of those nights")
+	f.IntSliceVar(&o.Crowds, "crowds", nil, "also have so many `callers` in turn list and submit without a pause, at half of peak; the last crowd stays through --failover")
 	f.BoolVar(&o.Failover, "failover", false, "also kill the leader at peak")
 	f.StringSliceVar(&o.Outages, "outages", nil, "also lose the leader at peak in each of these `ways` in turn: kill, pause or cut")
 	f.BoolVar(&o.Reclaim, "reclaim", false, "also reclaim 30% of one site's pilots within a lease, a third of them coming back stale")

@@ -37,6 +37,7 @@ type Options struct {
 	Duration time.Duration // of each measurement
 	Lease    time.Duration
 	Soak     time.Duration // how long to watch the leader's memory at half of peak
+	Crowds   []int         // of so many callers in turn, at half of peak; the last also through a failover, and then none
 	Failover bool          // kill the leader at peak
 	Outages  []string      // lose the leader at peak in each of these ways in turn: kill, pause or cut
 	Reclaim  bool          // reclaim 30% of one site's pilots within a lease
@@ -81,6 +82,7 @@ type Result struct {
 	RSSAtFullSpeed []int64 `json:"rss_at_full_speed_bytes"`
 
 	Nights   []NightResult   `json:"nights,omitempty"`
+	Crowds   []CrowdResult   `json:"crowds,omitempty"`
 	Soak     *SoakResult     `json:"soak,omitempty"`
 	Replace  *ReplaceResult  `json:"replace,omitempty"`
 	Failover *FailoverResult `json:"failover,omitempty"`
@@ -206,7 +208,9 @@ func (r *run) measure(ctx context.Context, background *errgroup.Group) (err erro
 		{"reclaim", r.Reclaim, r.reclaim},
 		{"replace a follower", r.Replace, r.replace},
 		{"outages", len(r.Outages) > 0, r.outages},
-		{"failover", r.Failover, r.failover},
+		{"crowds", len(r.Crowds) > 0, r.crowds},
+		{"failover", r.Failover, r.failoverInCrowd},
+		{"after the crowds", len(r.Crowds) > 0, func(ctx context.Context) error { return r.timeCrowd(ctx, 0) }},
 	} {
 		if !phase.on {
 			continue

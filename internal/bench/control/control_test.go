@@ -36,3 +36,16 @@ func TestSmallFleetRidesOutAReclaimAndAFailover(t *testing.T) {
 		t.Errorf("failover: %+v", r.Failover)
 	}
 }
+
+func TestSmallFleetWorksOnInACrowd(t *testing.T) {
+	r, err := Run(t.Context(), Options{
+		Dir: t.TempDir(), Program: []string{gridtest.Build(t)}, Seed: 1, Progress: t.Logf, Crowds: []int{8},
+		Pilots: 60, Connections: 10, Queued: 100, Users: 5, Shapes: 3, Regions: 2, Relays: 1, Matchmakers: 1, Rate: 200, Duration: 2 * time.Second, Lease: time.Minute,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if in, after := r.Crowds[0], r.Crowds[1]; in.ListingsPerS == 0 || in.SubmissionsPerS == 0 || in.Failures > 0 || after.BystanderMaxS == 0 {
+		t.Errorf("%+v", r.Crowds)
+	}
+}
