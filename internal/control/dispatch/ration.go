@@ -24,7 +24,7 @@ type rations struct {
 func (r *reconciler) sweepRations(nodes []*api.NodeState) {
 	if bytes, known := placement.Of(r.dir).Room(nodes); known {
 		r.rations.room = r.rations.gauge.Room(r.now, 2*node.StatusInterval(r.dir).Seconds(), bytes, r.Queue.StoredBytes())
-		users := r.Queue.Storers()
+		users := r.Queue.Storers(r.rations.room)
 		r.rations.jobs, r.rations.waiting = r.rations.room.Share(users), nil
 		for _, u := range users {
 			if most, limited := r.rations.jobs[u.Name]; limited && most == 0 && u.Unended > 0 {

@@ -12,8 +12,10 @@ type account struct {
 	waited                     float64 // of its time, that which the next visit is to explain
 	why                        []share // its jobs waited, at the last visit
 
-	sums   sums // that have yet to be posted
-	posted float64
+	// These have yet to be posted. The two that every event changes are kept out of the rest's map.
+	runningS, uploadS float64
+	sums              sums
+	posted            float64
 }
 
 // A share is the part of something that has one cause.
@@ -32,8 +34,8 @@ func (a *account) advance(now float64) {
 	each := dt / float64(jobs)
 	a.weight += each
 	a.waited += each * float64(a.queued)
-	a.sums.add(key{kind: Running}, each*float64(a.running))
-	a.sums.add(key{kind: Upload}, each*float64(a.uploading))
+	a.runningS += each * float64(a.running)
+	a.uploadS += each * float64(a.uploading)
 }
 
 // explain puts what a's jobs have waited down to its causes.
@@ -46,7 +48,7 @@ func (a *account) explain() {
 
 // move puts time that was counted as running down to another cause.
 func (a *account) move(to key, seconds float64) {
-	a.sums.add(key{kind: Running}, -seconds)
+	a.runningS -= seconds
 	a.sums.addFew(to, seconds)
 }
 
@@ -86,6 +88,9 @@ func (c *Clerk) post(a *account, now float64) {
 	if c.tasks[a.task] == nil {
 		c.tasks[a.task] = &sums{firstMs: a.submittedMs}
 	}
+	a.sums.add(key{kind: Running}, a.runningS)
+	a.sums.add(key{kind: Upload}, a.uploadS)
+	a.runningS, a.uploadS = 0, 0
 	for k, seconds := range a.sums.rows {
 		c.tasks[a.task].addFew(k, seconds)
 	}

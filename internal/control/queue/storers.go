@@ -2,6 +2,7 @@ package queue
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,14 +32,17 @@ func (q *Queue) StoredBytes() (total int64) {
 }
 
 // Storers returns the users who store anything, or have jobs that have not ended, in no order.
-func (q *Queue) Storers() (users []ration.User) {
+// Finding their largest outputs takes a look at every open task, so that is done only if the room holds somebody back.
+func (q *Queue) Storers(room ration.Room) (users []ration.User) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	largest := q.largestOutputs()
+	largest := sync.OnceValue(q.largestOutputs)
 	for _, who := range q.spenders {
 		if who.unended > 0 || who.by == ByUser && who.account.GetStoredBytes() > 0 {
 			u := who.storer()
-			u.Largest = largest[who]
+			if room.Holds(u) {
+				u.Largest = largest()[who]
+			}
 			users = append(users, u)
 		}
 	}

@@ -52,13 +52,16 @@ func (r Room) left(stored int64) int64 {
 	return int64((Multiple*float64(r) - float64(stored)) / (Multiple + 1))
 }
 
+// Holds reports whether the stores might refuse a user's next output. Only then does User.Largest matter.
+func (r Room) Holds(u User) bool { return r.left(u.Stored) < max(u.PerJob, 1) && u.Stored > 0 }
+
 // Share returns, for each user whose jobs may not all fit, how many more may commit, those that are running included.
 // Such users draw on one room, so each gets only a part of what is left to them until the next look.
 func (r Room) Share(users []User) map[string]int {
 	jobs := map[string]int{}
 	var growing []User
 	for _, u := range users {
-		if left := r.left(u.Stored); left < max(u.PerJob, 1) && u.Stored > 0 { // the stores might refuse one more output
+		if left := r.left(u.Stored); r.Holds(u) {
 			jobs[u.Name] = 0
 			if left >= max(u.Largest, smallUpload) { // another task's outputs may be smaller, and only a job of it can tell
 				jobs[u.Name] = 1
