@@ -37,13 +37,14 @@ type Builder struct {
 	inputs    map[uint64]*api.Input
 	brought   map[*queue.Info]brought
 
+	file       func(id uint64) (*api.File, error)
 	distrusted func() ([]string, error)
 }
 
 // NewBuilder returns a builder that lasts as long as r. With nil keys its bindings have no capabilities.
 func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *Builder {
 	distrusted := sync.OnceValues(func() ([]string, error) { return registry.Distrusted(r, directory) })
-	b := &Builder{distrusted: distrusted, r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}, brought: map[*queue.Info]brought{}}
+	b := &Builder{file: catalog.Files(r), distrusted: distrusted, r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}, brought: map[*queue.Info]brought{}}
 	if keys != nil {
 		b.batch = keys.Batch()
 	}
@@ -208,7 +209,7 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 	if in := b.inputs[id]; in != nil || id == 0 {
 		return in, nil
 	}
-	file, err := catalog.File(b.r, id)
+	file, err := b.file(id)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,12 +18,22 @@ import (
 
 // File reads an entry.
 func File(r pebble.Reader, id uint64) (*api.File, error) {
+	return readFile(r, id, func() (uint32, error) { return VersionFloor(r) })
+}
+
+// Files returns File for one snapshot. It reads only once what all entries depend on.
+func Files(r pebble.Reader) func(id uint64) (*api.File, error) {
+	floor := sync.OnceValues(func() (uint32, error) { return VersionFloor(r) })
+	return func(id uint64) (*api.File, error) { return readFile(r, id, floor) }
+}
+
+func readFile(r pebble.Reader, id uint64, versionFloor func() (uint32, error)) (*api.File, error) {
 	f := &api.File{}
 	found, err := record.Get(r, fileKey(id), f)
 	if err == nil && !found {
 		return nil, record.Refuse(record.ErrNotFound, "the catalogue has no file %d", id)
 	} else if err == nil {
-		f.Restore, err = restoreSince(r, f)
+		f.Restore, err = restoreSince(r, f, versionFloor)
 	}
 	return f, err
 }

@@ -36,11 +36,11 @@ func LastVersion(r pebble.Reader, name string) (uint32, error) {
 }
 
 // restoreSince returns an entry's File.restore. The version floor names a restore, since each one raises it.
-func restoreSince(r pebble.Reader, entry *api.File) (uint32, error) {
+func restoreSince(r pebble.Reader, entry *api.File, versionFloor func() (uint32, error)) (uint32, error) {
 	if len(entry.GetHash()) > 0 || entry.GetObject() != "" {
 		return 0, nil
 	}
-	floor, err := VersionFloor(r)
+	floor, err := versionFloor()
 	if floor == 0 || err != nil {
 		return 0, err
 	}
