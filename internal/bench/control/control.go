@@ -113,6 +113,8 @@ type FailoverResult struct {
 	BacklogPerS float64  `json:"backlog_commits_per_s"` // from RebindS until then
 	BySecond    []int64  `json:"commits_by_second"`     // in each from the kill, for half a lease
 	LeasesLost  int64    `json:"leases_lost"`           // running attempts stopped, or bound elsewhere, within a lease and a quarter
+	Expired     float64  `json:"leases_expired"`        // by the new leader's own count
+	Raced       float64  `json:"raced"`                 // attempts that it started beside stragglers, which LeasesLost counts too
 }
 
 // ReplaceResult describes a follower's return with an empty disk, at half of peak.

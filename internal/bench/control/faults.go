@@ -122,6 +122,15 @@ func (r *run) failover(ctx context.Context) error {
 	for i := range f.outage.Load().bySecond {
 		result.BySecond = append(result.BySecond, f.outage.Load().bySecond[i].Load())
 	}
+	if err != nil {
+		return err
+	}
+	leader, err := r.grid.leader(ctx)
+	if err != nil {
+		return err
+	}
+	counts, err := r.grid.metrics(ctx, leader.Address)
+	result.Expired, result.Raced = counts["tess_dispatch_leases_expired_total"], counts["tess_dispatch_raced_total"]
 	return err
 }
 
