@@ -28,6 +28,9 @@ type Builder struct {
 	Nodes func() []*api.NodeState
 	// Secret, if set, is what the keys of saves are made from. It must outlast rotations and restores, as saves do.
 	Secret []byte
+	// Together has bindings share their signatures, which are a third of their cost. Each token is then about 130 bytes longer,
+	// and Build leaves them empty until Flush.
+	Together bool
 
 	r         pebble.Reader
 	keys      *auth.Keyring
@@ -57,8 +60,13 @@ func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *
 // Its capabilities never expire: an attempt may outlast any control outage, and a stale one is fenced by the log.
 func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) { return b.build(id, false) }
 
+// Flush completes the bindings that have been built Together.
+func (b *Builder) Flush() { b.batch.Flush() }
+
 func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
-	defer b.batch.Flush()
+	if !b.Together {
+		defer b.Flush()
+	}
 	v, err := b.view(id.GetTask())
 	if err != nil {
 		return nil, err

@@ -28,3 +28,14 @@ func (c removalCounter) RemovePilot(id uint64) {
 func (s *Service) InTurn(ctx context.Context, fn func()) {
 	_, _ = ask(ctx, s, func(*reconciler) bool { fn(); return true })
 }
+
+// WaitingAnswers counts those that no relay has pulled.
+func (s *Service) WaitingAnswers(ctx context.Context) int {
+	n, _ := ask(ctx, s, func(r *reconciler) (n int) {
+		for _, rel := range r.relays {
+			n += len(rel.newest)
+		}
+		return n
+	})
+	return n
+}

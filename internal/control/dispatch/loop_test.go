@@ -1,11 +1,14 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 )
 
 func TestATaskThatNamesSitesEnrolsNoPilotAgain(t *testing.T) {
@@ -51,4 +54,40 @@ func TestTheLoopTellsWhichTurnItIsIn(t *testing.T) {
 		t.Errorf("two turns are called %v and %v", first, second)
 	}
 	g.eventually("it is between turns", func() bool { return g.Turn() == none })
+}
+
+func TestBindingsShareSignaturesOnlyIfTheRelayHasRoom(t *testing.T) {
+	const pilots = 40
+	for room, shared := range map[int64]bool{dial.MostBatch: true, 100_000: false} {
+		g := start(t, nil)
+		g.register("f")
+		(&teller{g: g, client: g.cache()}).tell(&api.TellRequest{Reset_: true, Files: []uint64{1}, Parts: []uint64{1<<64 - 1}})
+		relay, push := api.NewDispatchClient(g.relay.Control, dial.MatchmakerURL), &api.PushRequest{RelaySession: "another"}
+		var tasks []uint64
+		for i := range pilots {
+			name := fmt.Sprint("p", i)
+			tasks = append(tasks, g.submit(1, 1))
+			push.Asks = append(push.Asks, &api.Ask{Pilot: g.Session(name, "r0"), Request: g.pilot(name).request(&api.SyncRequest{})})
+		}
+		must(relay.Push(t.Context(), push))
+		for _, task := range tasks {
+			g.eventually("the job is bound", func() bool { return g.job(task).State == queue.Running })
+		}
+		g.eventually("every answer waits", func() bool { return g.WaitingAnswers(t.Context()) == pilots })
+		pull := &api.PullRequest{RelaySession: "another", Line: 1, MaxBytes: room, HoldS: 10}
+		pull.Generation = must(relay.Pull(t.Context(), pull)).GetGeneration()
+		answers, signatures := must(relay.Pull(t.Context(), pull)).GetAnswers(), map[string]bool{}
+		for _, a := range answers {
+			b := a.GetResponse().GetBindings()[0]
+			must(g.Keyring().Verify(auth.Data, b.GetInputs()[0].GetCapability()))
+			must(g.Keyring().Verify(auth.Data, b.GetCheckpointCapability()))
+			output := must(g.Keyring().Verify(auth.Store, b.GetOutputCapability()))
+			if signatures[string(output.GetProof().GetSignature())] = true; output.GetWriteObject() != api.AttemptObject(b.GetId()) {
+				t.Errorf("%v may write %q", b.GetId(), output.GetWriteObject())
+			}
+		}
+		if len(answers) != pilots || (len(signatures) < pilots) != shared {
+			t.Errorf("with room for %d bytes, %d bindings have %d signatures", room, len(answers), len(signatures))
+		}
+	}
 }

@@ -167,6 +167,13 @@ func (s *Service) keptSoon(ctx context.Context) bool {
 	return true
 }
 
+const (
+	// roomyAnswer is the room for each answer from which a relay's link counts as cheaper than the leader's signatures.
+	roomyAnswer = 4000
+	// sharedToken is about the size of a token whose signature covers as many others as it can.
+	sharedToken = 550
+)
+
 // reveal completes the first answers, or all, with their bindings. A pilot that gets only some of its own gets the rest when it asks again.
 // It calls settled as soon as it has all of the log that the answers will reflect, so that the stores can confirm that meanwhile.
 func (s *Service) reveal(answers []*answer, room int, settled func()) (out []*api.Answer, err error) {
@@ -174,6 +181,7 @@ func (s *Service) reveal(answers []*answer, room int, settled func()) (out []*ap
 		keys, directory, nodes, secret := s.cfg.Node.Keys.For(nil), s.cfg.Node.Directory(), s.cfg.Nodes(), s.secret()
 		settled()                                 // nothing below may read the log but through db
 		builders := map[string]*binding.Builder{} // by site token, with which the capabilities end
+		together := len(answers) > 1 && len(answers)*roomyAnswer <= room
 		inputs, bytes := 0, 0
 		full := func() bool { return inputs >= maxInputs || bytes >= room }
 		for _, a := range answers {
@@ -185,6 +193,7 @@ func (s *Service) reveal(answers []*answer, room int, settled func()) (out []*ap
 			if builder == nil && len(a.bind)+len(a.response.GetStop()) > 0 {
 				builder = binding.NewBuilder(db, keys.For(a.session), directory)
 				builder.Nodes, builder.Secret = func() []*api.NodeState { return nodes }, secret
+				builder.Together = together
 				builders[a.session.GetId()] = builder
 			}
 			if stop := a.response.GetStop(); len(stop) > 0 {
@@ -208,9 +217,14 @@ func (s *Service) reveal(answers []*answer, room int, settled func()) (out []*ap
 					b.MachineLifeS = a.life
 				}
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
-				bytes += proto.Size(b)
+				if bytes += proto.Size(b); together {
+					bytes += (len(b.GetInputs()) + 2) * sharedToken
+				}
 			}
 			out = append(out, &api.Answer{Incarnation: a.to.id, Response: a.response})
+		}
+		for _, builder := range builders {
+			builder.Flush()
 		}
 		return nil
 	})
