@@ -11,6 +11,6 @@ The new rule made a preempted job in peril urgent whether or not it was outranke
 
 The matcher also now binds a job that comes first however often it is posted again, so no other such disagreement can loop.
 
-**What is left.** A leader whose planner never returns keeps its place, since it still answers its followers. Only a restart ends that.
+**What is left.** A leader whose planner never returns keeps its place, since it still answers its followers. Only a restart ends that, which [it has since come to do itself](6201-5762-a-loop-that-hangs.md).
 
 **Test.** `TestAPreemptedJobInPerilYieldsToItsUsersHigherPriority`, which hangs in the same loop without the fix.

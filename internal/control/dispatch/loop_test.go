@@ -58,7 +58,7 @@ func TestTheLoopTellsWhichTurnItIsIn(t *testing.T) {
 
 func TestBindingsShareSignaturesOnlyIfTheRelayHasRoom(t *testing.T) {
 	const pilots = 40
-	for room, shared := range map[int64]bool{dial.MostBatch: true, 100_000: false} {
+	check := func(t *testing.T, room int64, shared bool) {
 		g := start(t, nil)
 		g.register("f")
 		(&teller{g: g, client: g.cache()}).tell(&api.TellRequest{Reset_: true, Files: []uint64{1}, Parts: []uint64{1<<64 - 1}})
@@ -90,4 +90,6 @@ func TestBindingsShareSignaturesOnlyIfTheRelayHasRoom(t *testing.T) {
 			t.Errorf("with room for %d bytes, %d bindings have %d signatures", room, len(answers), len(signatures))
 		}
 	}
+	t.Run("wide", func(t *testing.T) { check(t, dial.MostBatch, true) })
+	t.Run("thin", func(t *testing.T) { check(t, 100_000, false) })
 }
