@@ -169,7 +169,7 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) (located root
 			return nil, err
 		}
 	}
-	file := s.cache.Blocks.File(entry.GetId(), want)
+	file := s.cache.Blocks.ToFill(entry.GetId(), want)
 	defer file.Close()
 	// On a long link, runs that are only told to come back would hold the window for a round trip.
 	if owner, _ := s.cache.members.around(entry.GetId()); owner == nil && file.Content().Hash.IsZero() && s.cache.link.longestRoundTrip() > longRoundTrip {

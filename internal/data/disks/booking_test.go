@@ -25,7 +25,7 @@ func TestFilesThatAreOpenedTogetherOverbookNoDisk(t *testing.T) {
 		var files []*File
 		given := map[*blockstore.Store]int{}
 		for i := range uint64(4 * fitOnEach) {
-			f := s.File(100*round+i, content.File{Size: size})
+			f := s.ToFill(100*round+i, content.File{Size: size})
 			if files, given[f.Store(0)] = append(files, f), given[f.Store(0)]+1; given[f.Store(0)] > fitOnEach {
 				t.Errorf("round %d: a disk is given more than fits", round)
 			}

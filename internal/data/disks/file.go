@@ -51,7 +51,12 @@ type place struct {
 }
 
 // File is blockstore.Store.File.
-func (s *Set) File(id uint64, want content.File) *File {
+func (s *Set) File(id uint64, want content.File) *File { return s.open(id, want, false) }
+
+// ToFill is File for an order, and books the file's room on its disk. Readers book none: a crowd may have far more open than it will fetch.
+func (s *Set) ToFill(id uint64, want content.File) *File { return s.open(id, want, true) }
+
+func (s *Set) open(id uint64, want content.File, book bool) *File {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.spreads(want.Size) {
@@ -63,7 +68,9 @@ func (s *Set) File(id uint64, want content.File) *File {
 	}
 	d := s.disks.home(id, want.Size)
 	h := d.File(id, want)
-	h.Book()
+	if book {
+		h.Book()
+	}
 	return s.opened(id, d, h)
 }
 
