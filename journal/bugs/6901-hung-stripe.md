@@ -11,5 +11,5 @@ Two ideas were dropped on paper. Lending the window to every late run would send
 
 **Tests.** `TestFilesThatHangInTheirMiddleHoldUpNoOthers`, `TestAJammedFileHasAtMostOneWindowOut` and `TestACacheIsToldWhenTheArchiveHoldsUpARangeInItsMiddle`.
 
-**Cost.** A timer for each 64 KiB that an origin reads. An archive that gives every stream under 1 MiB/s gets requests for more files at once. A hung file's own jobs turn to a mirror only after ten minutes if the origin is sending other files.
+**Cost.** A timer for each 64 KiB that an origin reads. An archive that gives every stream under 1 MiB/s gets requests for more files at once. A hung file's own jobs may turn to a mirror only after ten minutes, if the origin is sending other files.
 Both the origin and the cache must have the fix.
