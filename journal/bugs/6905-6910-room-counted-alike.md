@@ -9,7 +9,7 @@ The planner charged a file its average overhead of 2 KiB, where a cache spends u
 **Fix.** An ordered file books its room when its disk is chosen, until it is stored or closed. An awaited file that must lose a segment leaves whole, so it is placed anew. The planner charges the most that a file can cost, 4.5 KiB, in both places.
 
 Booking alone was not enough. The script passed once, and then stalled in 7 runs of 13, which listing the disks explained. With both rules it passed 13 of 13, at 1.00 to 1.02 times the bytes.
-Eight more runs, made at once while the machine's load rose to 636, all went 25 s without a commit. The three whose disks were listed showed no overbooking, and the rest were not traced.
+Eight more runs, made at once while the machine's load rose to 636, all went 25 s without a commit. In the three that were looked at, no disk had more than seven files of one job. They were not traced further.
 
 **Tests.** `TestFilesThatAreOpenedTogetherOverbookNoDisk`, `TestAnAwaitedFileLeavesOneOfSeveralDisksWhole` and `TestAJobOfMoreTinyFilesThanACacheHasPagesForIsNotStaged`.
 
