@@ -15,7 +15,7 @@
 | Number the rows anew, as 0.9.0 did | Event numbers are replaced in silence. |
 | Keep the labels, as `pandas.concat` does | That was the first fix. A tester showed that `drop` by label then left 1,100 rows for 1,555 (8314). |
 | Refuse any that repeat | It refuses an everyday selection, whose values are right. |
-| **Labels are places only if every range's lie within that range** | Chosen. Event numbers that are all smaller than their range's longest column, and repeat between files, are still taken for places. |
+| **Labels are places only if every range's lie within that range** | Chosen at first, and [since replaced](8431-8432-8435-concat-guessed-at-labels.md). It was still a guess. |
 
 An `entry` of `ak.to_dataframe` is refused if it comes in two ranges, whatever its `subentry` (8319). An attribute counts on a `UserDict` too, and if only one range has it (8316).
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_labels_that_are_a_range_of_entries_are_kept`.
 
-**That fix was undone, and 8435 is open.** The next tester showed that parts which had been numbered anew then hid their repeats, so 22 of 84 rows got another label in silence (8573). A refusal is the lesser fault. A fix needs each part to remember that it was numbered anew. `test_labels_that_were_numbered_anew_meet_no_others` holds the refusal.
+**That fix was undone.** The next tester showed that parts which had been numbered anew then hid their repeats, so 22 of 84 rows got another label in silence (8573). A refusal is the lesser fault. A fix needs each part to remember that it was numbered anew. [The later one](8431-8432-8435-concat-guessed-at-labels.md) does that.

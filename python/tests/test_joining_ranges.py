@@ -33,7 +33,7 @@ class Totals:
 
 
 def as_a_job(fn, x):
-    keys.check(part := joins.split(fn(x), {__name__}, rows=lambda: len(x)), {})
+    keys.check(part := joins.split(fn(x), {__name__}), {})
     return part._replace(value=results.Reader(results.dumps(part.value), {}).load())
 
 
@@ -111,14 +111,31 @@ def test_a_tables_rows_keep_their_labels(make, seed):
     assert in_ranges(lambda some: Concat(make(some)), x, seed).equals(make(x))
 
 
-def test_labels_that_were_numbered_anew_meet_no_others():
-    with pytest.raises(Refusal, match="reset_index"):  # bug 8573
-        labels = [(np.array([0, 5]), 10), (np.array([0, 5]), 10), (np.array([100, 105]), 100)]
-        tables = [(Concat(pd.DataFrame({"x": x}, index=x)), rows) for x, rows in labels]
-        joins.reduced([joins.split(table, (), rows=lambda rows=rows: rows) for table, rows in tables], None)
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda x: pd.Series(x % 3).value_counts(),  # bug 8432
+        lambda x: pd.Series(x).groupby(x % 3).sum(),
+        lambda x: (pairs := pd.DataFrame({"x": np.repeat(x, 10)}))[pairs.x % 3 > 0],  # bug 8431
+        lambda x: pd.DataFrame({"x": x}, index=x % 100 + 5000),
+        lambda x: pd.DataFrame({"x": x}, index=range(len(x)) if (x < 100).all() else x),  # bug 8573
+    ],
+)
+def test_no_label_is_changed_and_no_row_shares_its_index(make, seed):
+    """Each case has a range whose table has labels, in whichever order the ranges are joined."""
+    made = []
+    got = in_ranges(lambda x: made.append(make(x)) or Concat(made[-1]), np.arange(200), seed)
+    want = pd.concat([one for one in made if len(one)])
+    assert got.index.is_unique and got.values.tolist() == want.values.tolist()
+    assert got.index.get_level_values(0).tolist() == want.index.tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=Refusal, reason="8435: the first range's labels look like row numbers")
+def test_labels_that_join_to_a_range_from_zero_are_not_taken_for_places():
+    parts = [joins.split(Concat(pd.Series(1, range(*ends))), ()) for ends in ((0, 2), (2, 3), (0, 2))]
+    assert joins.reduced(parts, None).value.index.get_level_values(0).tolist() == [0, 1, 2, 0, 1]
+
+
 def test_labels_that_are_a_range_of_entries_are_kept():
     def make(x):  # the first range's index is like a new table's
         return pd.DataFrame({"met": x / 10}, index=range(x[0], x[-1] + 1) if len(x) else None)
@@ -133,6 +150,7 @@ def test_a_selection_of_rows_has_a_label_for_each():
     got = in_ranges(fn, np.arange(200), 1)
     assert got.x.tolist() == [x for x in range(200) if x % 3]
     assert got.index.is_unique  # bug 8314
+    assert got.drop(got[got.x > 100].index).x.tolist() == [x for x in range(101) if x % 3]
 
 
 @pytest.mark.parametrize(
@@ -141,7 +159,7 @@ def test_a_selection_of_rows_has_a_label_for_each():
         lambda x: ak.to_dataframe(ak.unflatten(np.repeat(x, 2), np.full(len(x), 2))),
         lambda x: ak.to_dataframe(ak.Array({"x": x})),
         lambda x: pd.DataFrame({"x": [[one, one] for one in x]}).explode("x"),
-        lambda x: pd.DataFrame({"x": x}, index=x % 100 + 5000),  # event numbers, in two files
+        lambda x: pd.DataFrame({"x": x}, index=pd.Index(x % 100, name="event")),  # in two files
     ],
 )
 def test_labels_that_start_again_in_each_range_are_refused(make):

@@ -2,7 +2,7 @@
 
 A job splits an answer into its plain value and its rule, so that a stored result names none of these classes.
 The rule is a declaration's name, which holds for all that the value contains, or a list with one for each item
-of a dictionary.
+of a dictionary. After Concat come the lengths of the ranges' tables, if those have been numbered through.
 """
 
 import collections
@@ -20,8 +20,6 @@ from tess.adding import is_array, is_by_key, refuse
 from tess.command import Refusal
 
 Rule: TypeAlias = "str | list[Rule]"
-_ROWS = "Rows"  # Concat, of a table whose labels may be no more than places in its range: see tables.py
-_END_TO_END = "Concat", _ROWS
 
 
 @dataclass(frozen=True)
@@ -97,13 +95,10 @@ def _bare(value: Any, where: str) -> Refusal:
     )
 
 
-def split(answer: Any, own: Container[str], where: str = "", rule: str = "", rows: Callable[[], int] = int) -> Part:
-    """Refuse what does not say how it is joined. `own` has the modules whose classes may say so with a +.
-
-    `rows` gives the length of the longest column of the range, with its lists laid end to end.
-    """
+def split(answer: Any, own: Container[str], where: str = "", rule: str = "") -> Part:
+    """Refuse what does not say how it is joined. `own` has the modules whose classes may say so with a +."""
     if isinstance(answer, Declared):
-        return split(rootsums.settled(answer.value), own, where, type(answer).__name__, rows)
+        return split(rootsums.settled(answer.value), own, where, type(answer).__name__)
     if answer is None or rule == "Same":
         return Part(answer, rule)
     if is_by_key(answer):
@@ -112,7 +107,7 @@ def split(answer: Any, own: Container[str], where: str = "", rule: str = "", row
             return Part(answer, rule)
         value, rules = _like(answer), []
         for key, item in answer.items():
-            value[key], inner = split(item, own, _inner(where, key), rule, rows)
+            value[key], inner = split(item, own, _inner(where, key), rule)
             rules.append(inner)
         return Part(value, rules)
     if not rule and not _joins_itself(answer, own):
@@ -120,7 +115,7 @@ def split(answer: Any, own: Container[str], where: str = "", rule: str = "", row
     if rule == "Concat" and not (isinstance(answer, list | tuple) or (is_array(answer) and answer.ndim)):
         refuse(where, f"a {type(answer).__name__}: tess.Concat takes a list, an array or a table")
     if rule == "Concat" and tables.is_table(answer):
-        return Part(answer, _ROWS if tables.may_have_places(answer, where, rows) else rule)
+        tables.check(answer, where)
     if rule in ("Max", "Min") and isinstance(answer, list | tuple | set):
         refuse(where, f"a {type(answer).__name__}: tess.{rule} takes a number, or an array of a fixed shape")
     if rule in ("Sum", ""):
@@ -156,7 +151,7 @@ def join(a: Part, b: Part, where: str = "", whole: Any = None) -> Part:
                 item, rule = join(Part(value[key], rules[key]), Part(item, rule), _inner(where, key), whole)
             value[key], rules[key] = item, rule
         return Part(value, a.rule if a.rule == b.rule == "Sum" else [rules[key] for key in value])
-    if a.rule in _END_TO_END and b.rule in _END_TO_END:
+    if all(isinstance(rule, str) and rule.startswith("Concat") for rule in (a.rule, b.rule)):
         return _concatenated(a, b, where)
     if a.rule != b.rule or is_by_key(a.value) != is_by_key(b.value):
         refuse(where, "which is of one kind in one range and of another in the next: declare it alike in each")
@@ -180,8 +175,9 @@ def _concatenated(a: Part, b: Part, where: str) -> Part:
     if not len(a.value) or not len(b.value):  # an empty one may be of any kind
         return a if len(a.value) or (is_array(a.value) and not len(b.value)) else b
     if tables.is_table(a.value) and tables.is_table(b.value):
-        are_places = a.rule == b.rule == _ROWS
-        return Part(tables.join(a.value, b.value, where, are_places), _ROWS if are_places else "Concat")
+        first, second = (tables.Joined(one.value, tuple(map(int, str(one.rule).split()[1:]))) for one in (a, b))
+        table, lengths = tables.join(first, second, where)
+        return Part(table, " ".join(["Concat", *map(str, lengths)]))
     return Part(_end_to_end(a.value, b.value, where), "Concat")
 
 

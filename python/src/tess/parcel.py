@@ -84,21 +84,14 @@ class Work(NamedTuple):
     def part(self, given: Given, own: Container[str], keep: Callable[[Any], object] = id) -> joins.Part:
         """`keep` gets the events of a skim."""
         read = len(given.events) if self.writes else 0
-        rows = functools.partial(_longest_column, given.events)
         answer = rootsums.settled(self.fn(given.events, **{"chunk": given.about} if self.takes_chunk else {}))
         if self.writes:
             events, rest = skims.split(answer, read, self.writes)
             keep(events)
-            return joins.split(rest | {skims.SUMS: joins.Sum(skims.sums(events) if self.check else {})}, own, rows=rows)
+            return joins.split(rest | {skims.SUMS: joins.Sum(skims.sums(events) if self.check else {})}, own)
         if self.reduce and joins.plain(answer) is not answer:
             raise Refusal("the function declares how its values are joined, and so must be mapped with no reduce=")
-        return joins.Part(answer, "") if self.reduce else joins.split(answer, own, rows=rows)
-
-
-def _longest_column(events: Any) -> int:
-    if not hasattr(events, "layout"):
-        return 0
-    return max([len(events), *map(len, sys.modules["awkward"].to_buffers(events)[2].values())])
+        return joins.Part(answer, "") if self.reduce else joins.split(answer, own)
 
 
 def paths(send: Any) -> list[str]:

@@ -1,15 +1,21 @@
-"""Joins tables of pandas end to end, so that no label comes to stand for rows of two ranges.
+"""Joins tables of pandas end to end, so that no label is lost, and none comes to stand for rows of two ranges.
 
-A table's own labels, such as event numbers, are kept, and must not repeat between ranges. But a new table, and any
-selection from it, is labelled by places, which start again in each range. Those are numbered anew where they would
-repeat. Labels may be places only if they have no name, and lie within the range.
+Integers with no name may be a selection's places, which start again in each range, or the user's own labels, as from
+value_counts(). pandas keeps no trace of which, so they are kept, and where they repeat a second level tells the rows
+apart. Labels with a name must not repeat. Only if no range's table has labels at all are the rows numbered through.
 """
 
 import sys
-from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from tess.adding import package, refuse
+
+ROW = "tess_row"  # the name of the second level, which has the places in the joined table
+
+
+class Joined(NamedTuple):
+    table: Any
+    lengths: tuple[int, ...] = ()  # of the ranges' tables, if it has been numbered through
 
 
 def is_table(value: Any) -> bool:
@@ -25,28 +31,43 @@ def _is_numbered(index: Any) -> bool:
     return type(index).__name__ == "RangeIndex" and (index.start, index.step) == (0, 1) and not _is_named(index)
 
 
-def may_have_places(table: Any, where: str, rows: Callable[[], int]) -> bool:
-    index = table.index
-    if _is_named(index) or index.dtype.kind not in "iu":
-        return False
-    if not index.is_unique:  # as explode leaves it, and numbering the rows anew would part its groups
+def _is_bare(index: Any) -> bool:
+    return not _is_named(index) and index.dtype.kind in "iu"
+
+
+def check(table: Any, where: str) -> None:
+    if _is_bare(table.index) and not table.index.is_unique:  # as explode leaves it, and its groups would mix
         refuse(where, "a table whose index has no name and repeats: name it, or use reset_index(drop=True)")
-    return _is_numbered(index) or not len(index) or bool(index.min() >= 0 and index.max() < rows())
+
+
+def _labels(part: Joined) -> Any:
+    """Return the labels that the function gave the rows."""
+    np, pd, index = sys.modules["numpy"], sys.modules["pandas"], part.table.index
+    if part.lengths:
+        return pd.Index(np.concatenate([np.arange(length) for length in part.lengths]))
+    return index.droplevel(ROW) if index.names == [None, ROW] else index
 
 
 def _repeats(a: Any, b: Any) -> bool:
     if a.names[0] == b.names[0] == "entry":  # as ak.to_dataframe names an event's place
         a, b = a.get_level_values(0), b.get_level_values(0)
-    is_of_events = _is_named(a) or a.dtype.kind in "iu"
-    return is_of_events and bool(b.isin(a).any())
+    return (_is_named(a) or _is_named(b)) and bool(b.isin(a).any())
 
 
-def join(a: Any, b: Any, where: str, are_places: bool) -> Any:
-    if list(map(set, a.axes[1:])) != list(map(set, b.axes[1:])):  # pandas would fill the gaps with NaN
+def join(a: Joined, b: Joined, where: str) -> Joined:
+    np, pd = sys.modules["numpy"], sys.modules["pandas"]
+    if list(map(set, a.table.axes[1:])) != list(map(set, b.table.axes[1:])):  # pandas would fill the gaps with NaN
         refuse(where, "a table whose columns differ between ranges: give each the same, as with reindex(columns=)")
-    are_places = are_places or (_is_numbered(a.index) and _is_numbered(b.index))  # whatever rule was stored with them
-    is_anew = _is_numbered(a.index) or _is_numbered(b.index) or _repeats(a.index, b.index)
-    if is_anew and not are_places:  # one that is numbered may have had labels which repeated
-        labels = ", ".join(map(str, filter(None, a.index.names))) or "labels"
-        refuse(where, f"a table with the same {labels} in two ranges: use reset_index()")
-    return sys.modules["pandas"].concat([a, b], ignore_index=is_anew)
+    table = pd.concat([a.table, b.table], ignore_index=True)
+    if _is_numbered(a.table.index) and _is_numbered(b.table.index):
+        return Joined(table, (a.lengths or (len(a.table),)) + (b.lengths or (len(b.table),)))
+    first, second = _labels(a), _labels(b)
+    if _repeats(first, second):
+        names = ", ".join(map(str, filter(None, first.names))) or "labels"
+        refuse(where, f"a table with the same {names} in two ranges: use reset_index()")
+    table.index = labels = first.append(second)
+    if _is_numbered(labels):  # which they only seem to be
+        table.index = pd.Index(labels.to_numpy())
+    elif _is_bare(labels) and not labels.is_unique:
+        table.index = pd.MultiIndex.from_arrays([labels, np.arange(len(labels))], names=[None, ROW])
+    return Joined(table)
