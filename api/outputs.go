@@ -17,6 +17,10 @@ const (
 // RecordName is the output in which a skim of the Python package keeps its counts and checks. Like a log, it is no data.
 const RecordName = "tess-record.pickle"
 
+// EmptySuffix follows the name of such a skim's file if its job has neither events nor known columns. hadd and pyarrow read
+// all files by the first one's columns, so a pattern for the others must not match it.
+const EmptySuffix = ".empty"
+
 // KeepsSteps reports whether a job of so many steps keeps each one's outputs in a folder step-K.
 func KeepsSteps(p *Program, steps int) bool {
 	return p.GetKeepSteps() || steps > 1 && (len(p.GetMerge()) == 0 || len(p.GetOutputs()) == 0)

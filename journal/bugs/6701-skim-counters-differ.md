@@ -16,6 +16,6 @@ A column of unknown type, such as `[]`, is written as floats, and the skim is [r
 
 **Cost.** With `columns="Muon_*"` a skim has `nMuon_pt` and so on, where it had `nMuon`. A function that shortens `Jet_pt` and returns the old `nJet` is refused, with the edit.
 
-**What is left (8300).** The `hadd` of ROOT 6.38 exits 0 with an empty tree if its first two files, or with `-ff` its first, have a tree with no branches. It does so for ROOT's own such trees too. A file with no tree at all merges rightly in every order that was tried, but `--entries` refuses such a file, and RDataFrame then fails on the chain.
+**What was left ([8300](8300-8437-files-with-no-columns.md)).** The `hadd` of ROOT 6.38 exits 0 with an empty tree if its first two files, or with `-ff` its first, have a tree with no branches. It does so for ROOT's own such trees too. A file with no tree at all merges rightly in every order that was tried, but `--entries` refuses such a file, and RDataFrame then fails on the chain.
 
 **Tests.** `test_any_jobs_read_as_one_call_on_all_events`, `test_lists_keep_the_counter_of_their_input_if_that_is_returned`, `test_a_guessed_type_is_refused_unless_the_other_files_have_it` and `test_a_skim_keeps_its_inputs_counters`.

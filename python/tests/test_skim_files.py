@@ -119,11 +119,9 @@ def test_a_guessed_type_is_refused_unless_the_other_files_have_it():
     def shapes(answer):
         return frozenset([skims.spool(io.BytesIO(), dict, skims.split(answer, 1, "s.root")[0])])
 
-    for guessed, floats, integers in (([], [3.5], [3]), ([[]], [[3.5]], [[3]])):
-        assert not schemas.difference("s.root", {shapes({"n": guessed}): "0", shapes({"n": floats}): "1"})
-        assert "float64 in job 0" in schemas.difference(
-            "s.root", {shapes({"n": guessed}): "0", shapes({"n": integers}): "1"}
-        )
+    assert not schemas.difference("s.root", {shapes({"n": []}): "0", shapes({"n": [3]}): "1"})  # which is set apart
+    assert not schemas.difference("s.root", {shapes({"n": [[]]}): "0", shapes({"n": [[3.5]]}): "1"})
+    assert "float64 in job 0" in schemas.difference("s.root", {shapes({"n": [[]]}): "0", shapes({"n": [[3]]}): "1"})
 
 
 def test_an_empty_job_has_its_columns_though_one_is_a_python_list(tmp_path):
@@ -142,13 +140,16 @@ def test_parquet_keeps_missing_times_and_records(tmp_path):
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, reason="8300: hadd keeps no event if its first two files have no columns")
-def test_hadd_after_two_jobs_that_returned_none(tmp_path):
-    for job, answer in enumerate([None, None, {"n": [3, 4]}]):
+@pytest.mark.parametrize("nothing", [None, [], {"event": np.zeros(0, "i8"), "n": []}])
+def test_the_files_of_a_skims_name_are_read_whole_after_jobs_that_knew_no_columns(tmp_path, nothing):
+    for job, answer in enumerate([nothing, nothing, {"event": [1, 2], "n": [3, 4]}, nothing]):  # bugs 8300 and 8437
         (tmp_path / str(job)).mkdir()
-        written(tmp_path / str(job), "s.root", answer)
-    subprocess.run(["hadd", "all.root", "0/s.root", "1/s.root", "2/s.root"], cwd=tmp_path, check=True)
-    assert uproot.open(tmp_path / "all.root")["Events"].num_entries == 2
+        for name in ("s.root", "s.parquet"):
+            written(tmp_path / str(job), name, answer)
+    for options in ("-f", "-ff"):
+        subprocess.run(["hadd", options, merged := tmp_path / f"{options}.root", *sorted(tmp_path.glob("*/*.root"))])
+        assert uproot.open(merged)["Events"]["n"].array().tolist() == [3, 4]
+    assert pq.read_table(sorted(tmp_path.glob("*/*.parquet")))["n"].to_pylist() == [3, 4]
 
 
 def test_parquet_keeps_dates_times_and_zones(tmp_path):
@@ -218,3 +219,11 @@ def test_a_writer_that_changes_a_value_is_caught(tmp_path, monkeypatch):
     for name in ("s.root", "s.parquet"):
         with pytest.raises(Refusal, match="column x reads back as other values"):
             written(tmp_path, name, {"same": [np.nan, np.nan], "x": [[1], [2]]})
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowException, reason="8437: a job with events has no type for a column")
+def test_pyarrow_reads_a_skim_whose_first_job_has_only_empty_lists(tmp_path):
+    for job, lists in enumerate([[[]], [[1]]]):
+        (tmp_path / str(job)).mkdir()
+        written(tmp_path / str(job), "s.parquet", {"n": lists})
+    assert pq.read_table(sorted(tmp_path.glob("*/s.parquet")))["n"].to_pylist() == [[], [1]]

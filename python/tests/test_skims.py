@@ -38,7 +38,7 @@ def rows(events):
 
 def load(path):
     return (
-        ak.Array(pq.read_table(path).to_pylist()) if path.suffix == ".parquet" else uproot.open(path)["Events"].arrays()
+        ak.Array(pq.read_table(path).to_pylist()) if ".parquet" in path.name else uproot.open(path)["Events"].arrays()
     )
 
 
@@ -48,7 +48,7 @@ def written(folder, name, *answers, counters=dict):
         with part.open("wb") as file:
             skims.spool(file, counters, skims.split(answer, 1, name)[0])
     skims.write(folder / name, parts, "Events")
-    return load(folder / name)
+    return load(*folder.glob(name + "*"))
 
 
 @both
@@ -214,13 +214,21 @@ def test_empty_skims_are_files_that_the_next_map_passes_over(grid, tmp_path, nam
 
     skim = tess.map(last, "tree", write=name, files_per_job=1, chunk_size=5000)
     assert tess.map(numbers, input_task=skim.id).result().tolist() == list(range(3701, TOTAL))
-    jobs = skim.get(tmp_path)["jobs"]
-    got = [
-        pq.read_table(p) if p.suffix == ".parquet" else uproot.open(p)["Events"]
-        for p in (tmp_path / str(job["job"]) / name for job in jobs)
-    ]
+    paths = [path for job in skim.get(tmp_path)["jobs"] for path in (tmp_path / str(job["job"])).glob(name + "*")]
+    assert [path.name for path in paths] == [name + ".empty"] * 2 + [name] * 2  # bug 8300
+    got = [pq.read_table(p) if name == "skim.parquet" else uproot.open(p)["Events"] for p in paths]
     shapes = [(len(one), one.column_names) if name == "skim.parquet" else (one.num_entries, one.keys()) for one in got]
     assert [(count, "number" in columns) for count, columns in shapes] == [(0, 0), (0, 0), (0, 1), (99, 1)]
+
+
+@both
+def test_a_friend_may_fail_on_a_file_with_no_events(grid, name):
+    def added(events):
+        return {"number": events.number, "back": events.number[0] - events.number}
+
+    friend = tess.map(added, "tree", write=name, files_per_job=1)
+    total = tess.map(lambda events: tess.Sum(len(events.f.back)), "tree", friend={"f": friend})
+    assert total.result() == TOTAL
 
 
 def test_parquet_is_read_by_range_and_by_column(grid):

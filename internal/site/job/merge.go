@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/outputs"
 	"example.org/tess/internal/site/job/saves"
@@ -72,5 +73,11 @@ func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]
 		return nil, a.opts.Probe.afterMerge(ctx, a, args, err)
 	}
 	a.spool.Final = true
-	return a.spool.Collect(a.box, []string{glob.Escape(name)})
+	result, err := a.spool.Collect(a.box, []string{glob.Escape(name)})
+	if isSkim := slices.Contains(a.b.GetProgram().GetOutputs(), api.RecordName); isSkim && err != nil {
+		if empty, absent := a.spool.Collect(a.box, []string{glob.Escape(name + api.EmptySuffix)}); absent == nil {
+			return empty, nil
+		}
+	}
+	return result, err
 }

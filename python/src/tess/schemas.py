@@ -22,8 +22,9 @@ def _leaves(layout: Any, name: str, outer: str = "") -> Iterator[tuple[str, str]
 
 
 def _describe(name: str, shapes: frozenset[skims.Shape]) -> dict[str, str]:
-    if (common := skims.common_type(shapes)) is None:
+    if skims.is_shapeless(shapes):
         return {}
+    common = skims.common_type(shapes)
     if name.endswith(".root"):
         from tess import rootwriter
 

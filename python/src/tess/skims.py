@@ -21,9 +21,11 @@ from tess import joins
 from tess.command import Refusal, UsageError
 
 RECORD = "tess-record.pickle"  # in place of a map's result. The leader offers it to no later task: see api.RecordName.
+EMPTY = ".empty"  # follows the name of a file that has neither events nor known columns: see api.EmptySuffix
 MEMBER = "tree"  # of the application: the name of the tree to write
 COUNTS, SUMS = ("read", "written"), "the sums of its columns"
 _GROUP_BYTES = 32 << 20  # of a row group or a cluster, in memory
+_UNTYPED = '"class": "EmptyArray"'  # in a form, where a column such as [] has no type
 _NAME = re.compile(r"\w[\w.+-]*\.(parquet|root)")
 
 
@@ -251,7 +253,7 @@ def common_type(shapes: Collection[Shape]) -> Any:
     import awkward as ak
 
     filled = [*dict.fromkeys(form for form, has_any, _ in shapes if has_any)]
-    forms = filled or sorted(form for form, _, _ in shapes)[:1]
+    forms = filled or sorted((form for form, _, _ in shapes), key=lambda form: (_UNTYPED in form, form))[:1]
     kinds = [ak.Array(ak.forms.from_json(form).length_zero_array()) for form in forms]
     common = {field: kinds[0][field] for field in kinds[0].fields} if kinds else {}
     for kind in kinds[1:]:
@@ -263,6 +265,11 @@ def common_type(shapes: Collection[Shape]) -> Any:
                 one, other = before.type.content, kind[field].type.content
                 raise Refusal(f"the column {field} is {one} in one range and {other} in another: give it one type")
     return ak.Array(common) if common else None
+
+
+def is_shapeless(shapes: Collection[Shape]) -> bool:
+    """Tell a job that has no events, and does not know the type of every column that others may have."""
+    return not any(has_any for _, has_any, _ in shapes) and all(_UNTYPED in form for form, _, _ in shapes)
 
 
 def common_counters(shapes: Collection[Shape]) -> dict[str, str]:
@@ -338,7 +345,8 @@ def write(output: Path, parts: Sequence[Path], tree: str) -> None:
         return (ak.concatenate(group) if len(group) > 1 else group[0] for group in _groups(_ranges(parts, common)))
 
     common = common_type(shapes := dict.fromkeys(head.shape() for head, _ in _heads(parts)))
-    if output.suffix == ".root":
+    is_root, output = output.suffix == ".root", output.with_name(output.name + EMPTY * is_shapeless(shapes))
+    if is_root:
         from tess import rootwriter
 
         rootwriter.write(output, tree, common, common_counters(shapes), groups)
