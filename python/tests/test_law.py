@@ -1,5 +1,6 @@
 import json
 import os
+import sqlite3
 import subprocess
 import sys
 
@@ -204,6 +205,16 @@ class Fitted(Size):
             file.write("more")
         self.output().dump(0)
 
+class Queried(Size):
+    query = luigi.Parameter()
+    def requires(self):
+        return Workspace()
+    def run(self):
+        import sqlite3
+        open(f"{self.input().abspath}/c.db.lock", "w").close()
+        self.db = sqlite3.connect(f"{self.input().abspath}/c.db")
+        self.output().dump(self.db.execute(self.query).fetchall())
+
 class Sum(law.Task):
     def requires(self):
         return Count(offset=1, workflow="tess")
@@ -290,11 +301,15 @@ def test_a_folder_that_other_branches_share_is_neither_sent_nor_missed(law_run, 
         (["tasks.Fitted", "--writes=fit"], "among its inputs"),  # bug 8103
         (["tasks.Fitted", "--writes=new"], "among its inputs"),
         (["tasks.Fitted", "--writes=.lock"], None),
+        (["tasks.Queried", "--query=select 1 from sqlite_master"], None),  # bug 8436
+        (["tasks.Queried", "--query=create table t(a)"], "among its inputs"),
     ],
 )
 def test_a_branch_neither_misses_a_shared_file_nor_changes_an_input(law_run, tmp_path, arguments, cause):
     (tmp_path / "store/work").mkdir(parents=True)
     (tmp_path / "store/work/fit").write_text("5")
+    (db := sqlite3.connect(tmp_path / "store/work/c.db")).execute("pragma journal_mode=wal")
+    db.close()
     done = law_run(*arguments, "--workflow=tess", "--offset=0", "--branches=0")
     assert (done.returncode != 0 and cause in done.stderr) if cause else done.returncode == 0, done.stderr
 

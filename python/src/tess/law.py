@@ -80,9 +80,16 @@ class _Branch(NamedTuple):
             raise RuntimeError(f"the branch differs in a job: {other}. Put what decides that in send or env")
 
 
+def _has_data(name: str, stamp: lawfiles.Stamp) -> bool:
+    """Tell a file from a cache, and from the locks and empty journals that a mere reader leaves, as SQLite does."""
+    is_empty = isinstance(stamp, tuple) and not stamp[0]
+    is_readers = name.endswith("-shm") or (is_empty and name.endswith((".lock", "-wal", "-journal")))
+    return not (is_readers or ledger.is_cache(name))
+
+
 def _inputs(sent: list[str], outputs: list[str]) -> dict[str, lawfiles.Stamp]:
     """Return the files that have come to a job and will not go back."""
-    files = {name: stamp for name, stamp in lawfiles.stamps(sent, sent).items() if stamp and not ledger.is_cache(name)}
+    files = {name: stamp for name, stamp in lawfiles.stamps(sent, sent).items() if stamp and _has_data(name, stamp)}
     by_path = {str(lawfiles.path_of(name, sent)): stamp for name, stamp in files.items()}
     return {path: stamp for path, stamp in by_path.items() if not places.is_within(path, outputs)}
 
