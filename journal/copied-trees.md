@@ -66,5 +66,5 @@ No work with `--entries` of release 0.8 is reused, since it may have counted twi
 ## What it misses
 
 - A program that takes a sum from a key's title, or keeps it in memory from the first range while it stays up, never reads the object again.
-- A traced program that reads a trap through a map, if the kernel then drops those pages (bug 8335).
+- A traced program that reads a trap through a map, if a kernel before 6.5 then drops those pages (bug 8335).
 - `--slices`, where tess does not know what a file is.

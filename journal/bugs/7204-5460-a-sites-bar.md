@@ -18,4 +18,8 @@ In the table of nights, which has one seed for each, 17 rows changed. Their fini
 Untried, and cheaper: let the last try run at the same site, and do not count it if it fails there while another site fits.
 The new cause is logged only once every matchmaker knows it.
 
+**For UDP, one more way was designed, and not built.** The fence could hand out a real socket that is shut for writing and drops all that comes, and answer its `connect` without making it.
+glibc's sorting of addresses would then be harmless, while any send or `bind` gives the socket a port, which the fence can see before the run commits. But the fence must then keep every such socket open until the run ends,
+and a site's bar would rest on `shutdown` in place of a filter. That needs a tester of its own. To tell glibc's call by its return address would fail Go, Java and gRPC, which do the same.
+
 **Still open.** A confined program is refused a UDP socket by a filter, unseen (`job.TestARunThatIsRefusedADatagramSocket`). And a site that only fails a task's jobs is still given its new ones.

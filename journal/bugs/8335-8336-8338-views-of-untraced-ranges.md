@@ -32,4 +32,7 @@ Each was measured once, on a busy machine.
 
 **Tests.** `job.TestAnUntracedRangeIsWatchedOnlyIfItHasAView`, `job.TestALaterRangeDoesNotRunWhereNothingWouldSeeItsReads`, and the untraced cases of the other tests of views, which no longer need FUSE.
 
-**Still open.** All of 8335. On a grid whose machines all lack both tracing and FUSE, later ranges of a file with other objects still fail, with the cause (8336). An untraced range with a view is slower than a traced one (8338). Each has a script in `known-issues/`.
+**The later fix of 8335** takes two of those ways together. The tracer turns `POSIX_FADV_DONTNEED` on a view into advice that does nothing, and `cachestat` tells of pages that the kernel has dropped by itself.
+`job.TestALaterRangeThatCopiesItsFileThroughAMapFailsThoughThePagesAreDropped` has both.
+
+**Still open.** 8335 before Linux 6.5, which lacks `cachestat`, or if root drops the caches, or the kernel also forgets what it has dropped. On a grid whose machines all lack both tracing and FUSE, later ranges of a file with other objects still fail, with the cause (8336). An untraced range with a view is slower than a traced one (8338). The last two have a script in `known-issues/`.

@@ -1,4 +1,4 @@
-# 8430 and 8438: `--reuse` missed a site's file that was reached in another tree of mounts
+# 8430, 8438 and 8571: `--reuse` missed a site's file that was reached in another tree of mounts
 
 **Found by** the model that tested the fixes of images, reuse and bars. Both are in 0.9.0 too.
 
@@ -8,8 +8,14 @@
 
 **Fix of 8438.** A job with an image is not reused if it opens a site's file at which no walk has ended. A first version lacked the test that the file exists outside the container, and stopped all reuse of images where Apptainer lies in a `--mount`.
 
-**8430 is open, after a fix that was undone.** That fix made a program's names unknown after any mount that succeeded. Every job of the Python package makes mounts as it starts, so no map was reused any more (8570), as the next tester and two of the project's tests showed. A fix must tell mounts that lead to a site's files from others, or walk each name in the program's own tree.
+**A first fix of 8430 was undone.** That fix made a program's names unknown after any mount that succeeded. Every job of the Python package makes mounts as it starts, so no map was reused any more (8570), as the next tester and two of the project's tests showed. A fix must tell mounts that lead to a site's files from others, or walk each name in the program's own tree.
 
-**Tests.** `TestImagesWithRealApptainer`, and for 8430 `job.TestWhatWasReadThroughAProgramsOwnMount`, which is expected to fail.
+**The fix of 8430 and 8571.** 8571 was a `cd` through such a link, which the fix of 8438 missed. Once a program has mounted anything, the tracer reads its `mountinfo`, walks each name in that tree,
+and tells each place by its own name for the same path in the same file system (`trace/mounts.go`). So links in images, binds, and names that are only tested or missed are all noted as for any job, and such jobs are reused while the site is the same.
+What cannot be translated is not reused: an overlay with a layer in or above a site's folder, and a `chroot`. The tracer reads no link in a program's own file systems once that has opened `/dev/fuse`, since it could wait for ever.
 
-**What it misses.** A job with `--image` that only tests or misses a name behind such a link, or that makes further mounts inside its image.
+**Tests.** `job.TestWhatWasReadThroughAProgramsOwnMountIsNoted`, in which eight of ten cases failed before, and `TestImagesWithRealApptainer`.
+
+**Cost.** The first lookup after each mount reads two `mountinfo` files, and each lookup of such a program reads two more links in `/proc`.
+
+**What it misses.** A job that runs its own FUSE server, and only tests or misses a site's name behind a link in one of its own file systems.

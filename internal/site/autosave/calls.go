@@ -150,7 +150,10 @@ var handlers = sync.OnceValue(func() map[uint64]handler {
 		all[call] = reads(0).in()
 	}
 	// The tracer must see these, and where both filters stop it is given only this one's index.
-	for _, call := range []uint64{unix.SYS_MOUNT, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT, unix.SYS_OPEN_TREE, unix.SYS_OPEN_TREE_ATTR, unix.SYS_FSOPEN} {
+	for _, call := range []uint64{
+		unix.SYS_MOUNT, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT, unix.SYS_OPEN_TREE, unix.SYS_OPEN_TREE_ATTR, unix.SYS_FSOPEN,
+		unix.SYS_FSCONFIG, unix.SYS_MOVE_MOUNT, unix.SYS_UMOUNT2, unix.SYS_SETNS,
+	} {
 		all[call] = unsaved("mounts").in()
 	}
 	for _, call := range harmless() {

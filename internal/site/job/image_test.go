@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/earlier"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -59,8 +60,16 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	if m.storing(kept); !m.run(kept).GetUsage().GetVetted() {
 		t.Error("Apptainer's own mounts keep a job from being reused")
 	}
-	if kept.Program.Command = shell("cat /site/lib").GetProgram().GetCommand(); m.run(kept).GetUsage().GetVetted() {
-		t.Error("a job may be reused though the way to its file is unknown") // bug 8438
+	for _, script := range []string{"cat /site/current/lib", "cd /site/current; cat lib", "[ -e /site/current/lib ]"} { // bugs 8438 and 8571
+		must(t, exec.CommandContext(t.Context(), "sh", "-ec", "cd $0; mkdir -p a b; touch a/lib; ln -sfn a current; sleep 0.05", shared).Run())
+		kept.Program.Command = shell(script).GetProgram().GetCommand()
+		a := m.runner.NewAttempt(kept, Options{})
+		if o := m.finish(a); !o.GetUsage().GetVetted() || !earlier.SameSite(a.reusing.site.given) {
+			t.Errorf("%s cannot be reused: %v", script, o.Report)
+		}
+		if must(t, exec.CommandContext(t.Context(), "ln", "-sfn", "b", shared+"/current").Run()); earlier.SameSite(a.reusing.site.given) {
+			t.Errorf("%s would be reused, though the link leads elsewhere", script)
+		}
 	}
 	told := shell("echo $FROM_IMAGE $MINE $TESS_JOB $TMPDIR")
 	told.Image, told.Program.Env = m.input("partial.tar", string(partial)), map[string]string{"MINE": "kept"}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/site/job/earlier"
 	"example.org/tess/internal/site/job/local"
 )
 
@@ -75,15 +75,43 @@ func TestAProgramIsNotSavedWhileItHoldsAFileThatHasChanged(t *testing.T) {
 	}
 }
 
-func TestWhatWasReadThroughAProgramsOwnMount(t *testing.T) {
-	m := newMover(t, "commanded")
-	b := shell(`mkdir -p m; unshare -rm sh -c "mount --bind $1 m && cat m/library"`, m.shown)
-	b.Reuse = &api.Reuse{KeepSteps: true}
-	o := m.run(b)
-	if o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
-		t.Skip("jobs cannot mount here:", o.GetReason())
+// Each command runs with mounts of its own, and its step is then to be reused only until the site's folder is changed.
+func TestWhatWasReadThroughAProgramsOwnMountIsNoted(t *testing.T) {
+	const relink, tmpfs = "ln -sfn v2 current", "mount -t tmpfs none m; ln -s $1/current m/way; "
+	for name, c := range map[string]struct{ command, change string }{
+		"a file":           {"mount --bind $1 m; cat m/v1/calib", "echo 3 >v1/calib"}, // bug 8430
+		"a link":           {"mount --bind $1 m; cat m/current/calib", relink},
+		"a bound link":     {"mount --bind $1/current m; cat m/calib", relink},
+		"a missing name":   {"mount --bind $1/v1 m; [ -e m/flag ] || echo none", "touch v1/flag"},
+		"a listing":        {"mount --bind $1/v1 m; echo m/*", "touch v1/plugin"},
+		"a folder":         {tmpfs + "cd m/way; cat calib", relink}, // bug 8571
+		"a test":           {tmpfs + "[ -e m/way/calib ] && echo there", "rm v1/calib"},
+		"two mounts":       {"mkdir n; mount --bind $1 n; mount --bind n/v1 m; umount n; cat m/calib", "echo 3 >v1/calib"},
+		"an overlay":       {"mount -t overlay none -o lowerdir=$1/v1:$1/v2 m; cat m/calib", ""},
+		"the job's layers": {"mkdir a b; mount -t overlay none -o lowerdir=a:b m; ls m; cat $1/v1/calib", "echo 3 >v1/calib"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMover(t, "commanded")
+			m.change("for v in 1 2; do mkdir v$v; echo $v >v$v/calib; done; ln -s v1 current; sleep 0.05")
+			b := shell(`mkdir m; unshare -rm sh -ec "$2" sh $1`, m.shown, c.command)
+			b.Reuse = &api.Reuse{KeepSteps: true}
+			a := m.runner.NewAttempt(b, Options{})
+			if o := m.finish(a); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+				t.Skip("jobs cannot mount here:", o.GetReason())
+			} else if o.GetUsage().GetVetted() != (c.change != "") {
+				t.Fatal("whether it may be reused is", o.GetUsage().GetVetted())
+			}
+			if c.change == "" {
+				return
+			}
+			if m.change("touch v2/other"); !earlier.SameSite(a.reusing.site.given) {
+				t.Error("a file that it has not used keeps it from being reused")
+			}
+			if m.change(c.change); earlier.SameSite(a.reusing.site.given) {
+				t.Error("it would be reused after the change")
+			}
+		})
 	}
-	bugtest.Shows(t, o.GetUsage().GetVetted(), "8430: it may be reused, whatever becomes of the site's file", o.Report)
 }
 
 // change runs a script in the site's folder.

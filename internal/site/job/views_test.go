@@ -3,11 +3,14 @@ package job
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
@@ -191,6 +194,31 @@ func TestALaterRangeThatCopiesItsWholeFileFails(t *testing.T) {
 }
 
 // Bug 7106.
+func TestALaterRangeThatCopiesItsFileThroughAMapFailsThoughThePagesAreDropped(t *testing.T) {
+	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+	const script = `import mmap, os, sys, time
+file = open(sys.argv[1])
+with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
+    mapped[: int(sys.argv[2])]
+    for _ in range(5):  # pages that are on their way in are not dropped
+        time.sleep(0.05)
+        mapped.madvise(int(sys.argv[3]))
+for _ in range(5 * (sys.argv[3] == "0")):
+    time.sleep(0.05)
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)`
+	m := newMachine(t, noStallCounts)
+	job := func(bytes, advice int) outcome {
+		b := shell(`/usr/bin/python3 -c "$1" $2 $3 $4 # {first} {last}`, script, "{input}", strconv.Itoa(bytes), strconv.Itoa(advice))
+		return m.run(inRanges(b, sampleFile(m, "source-tree")))
+	}
+	for _, advice := range []int{unix.MADV_NORMAL, unix.MADV_PAGEOUT} { // the second drops them as a want of memory does
+		job(100, advice).gives(map[string]string{"stdout": ""})
+		job(1<<40, advice).ends(failed, "the program read ") // bug 8335
+	}
+}
+
 func TestAViewTakesThePlaceOfItsCopy(t *testing.T) {
 	for name, room := range map[string]int64{"with room for both": 1 << 30, "with room for one": 0} {
 		t.Run(name, func(t *testing.T) {

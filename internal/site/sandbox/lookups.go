@@ -55,10 +55,10 @@ func (l siteLedger) passed(w trace.Way) {
 		}
 	}
 	switch {
-	case w.Unknown != "":
+	case w.Unknown != "", w.Layer && (l.has(w.End) || slices.ContainsFunc(l.folders, func(folder string) bool { return within(folder, w.End) })):
 		l.write("")
 	case !l.has(w.End):
-	case w.Opened && !l.written[w.End] && identify(w.End) != (fileID{}): // it came by links that the walk has not seen, as from an image
+	case w.Opened && !l.written[w.End] && identify(w.End) != (fileID{}): // it came by links that the walk has not seen
 		l.write("")
 	case w.Listed:
 		l.write(w.End + "/")

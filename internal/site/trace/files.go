@@ -114,6 +114,11 @@ func (th *thread) path(p place) (path string, known bool) {
 	return strings.TrimSuffix(folder, "/") + "/" + string(text), strings.HasPrefix(folder, "/")
 }
 
+// text returns an argument that is a string of at most a page, or nothing.
+func (th *thread) text(arg int) string {
+	return unix.ByteSliceToString(seccomp.Peek(th.id, th.args[arg], make([]byte, unix.PathMax)))
+}
+
 // mayBeFile spares a pipeline the second stop of each call.
 func (t *tracer) mayBeFile(th *thread) bool {
 	return th.reading != reading{} || asPipe(th.standard()) == ""
@@ -174,7 +179,7 @@ func (t *tracer) listed(th *thread, result int64) {
 	if (t.ledger != nil || t.Passed != nil) && result >= 0 {
 		folder := th.file(th.int(0))
 		t.record(listed, folder)
-		t.pass(Way{End: folder, Listed: true})
+		t.pass(t.wayTo(th.id, Way{End: folder, Listed: true}))
 	}
 }
 

@@ -27,6 +27,7 @@ type tracer struct {
 	ledger  *ledger
 	objects objects
 	places  map[string]*placeState // in the software
+	trees   trees
 	began   time.Time
 	input   *input
 	pages   []byte // of that, as they are checked
@@ -219,7 +220,7 @@ func (t *tracer) replaced(th *thread) {
 	}
 	if t.follows() { // the machine may have an interpreter for any kind of file
 		program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", th.id))
-		t.opened(program)
+		t.opened(t.wayTo(th.id, Way{End: program}))
 	}
 	th.call, th.finishing, t.started = nil, nil, true
 	if th.shared, th.borrows, th.replaced = nil, false, true; t.Companion != nil {

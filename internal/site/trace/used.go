@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -40,13 +41,33 @@ type placeState struct {
 }
 
 func usedCalls() []call {
-	return []call{{names: strings.Fields("mount pivot_root chroot open_tree open_tree_attr fsopen"), enter: func(t *tracer, _ *thread) bool {
+	changes := func(t *tracer, _ *thread) bool {
 		const why = "the program changes its mounts"
 		if t.unlisted(why); t.Sums != "" {
 			t.tell(Unchecked, why) // an overlay may give an input another inode
 		}
-		return false
-	}}}
+		return t.Passed != nil
+	}
+	isWanted := func(t *tracer, _ *thread) bool { return t.Passed != nil }
+	const setString, setFile = 1, 5 // FSCONFIG_SET_STRING and FSCONFIG_SET_FD
+	return []call{
+		{names: strings.Fields("mount"), leave: (*tracer).mounted, enter: func(t *tracer, th *thread) bool {
+			if t.Passed != nil && th.text(2) == "overlay" {
+				t.passLayers(th, th.text(4))
+			}
+			return changes(t, th)
+		}},
+		{names: strings.Fields("pivot_root chroot open_tree open_tree_attr fsopen"), enter: changes, leave: (*tracer).mounted},
+		{names: strings.Fields("move_mount umount umount2 setns"), enter: isWanted, leave: (*tracer).mounted},
+		{names: strings.Fields("fsconfig"), enter: func(t *tracer, th *thread) bool {
+			if t.Passed != nil && th.int(1) == setString {
+				t.passLayers(th, th.text(2)+"="+th.text(3))
+			} else if t.Passed != nil && th.int(1) == setFile {
+				t.passLayers(th, th.text(2)+"=/proc/self/fd/"+strconv.Itoa(th.int(4)))
+			}
+			return false
+		}},
+	}
 }
 
 func (t *tracer) lists() bool { return len(t.Software) > 0 && !t.told[Unlisted] }

@@ -84,6 +84,14 @@ func verifyCalls() []call {
 		mayTellOfHoles("lseek", seccomp.AtLeast(2, unix.SEEK_DATA)),
 		mayTellOfHoles("_llseek", seccomp.AtLeast(4, unix.SEEK_DATA)),
 		mayTellOfHoles("ioctl", seccomp.Is(1, listExtents)),
+		// The caller may learn from the kernel's cache what a map has read, so the program must not empty that. The call is only advice.
+		{names: strings.Fields("fadvise64"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Is(3, unix.FADV_DONTNEED)}, enter: func(t *tracer, th *thread) bool {
+			in := t.inputAt(th, th.int(0))
+			if th.refused = in != nil && !th.narrow && in.summed < int64(in.size); th.refused {
+				setArgument(th, 3, unix.FADV_NORMAL)
+			}
+			return th.refused
+		}, leave: func(_ *tracer, th *thread, _ int64) { setArgument(th, 3, th.args[3]) }},
 		// These come before the rule for a site's limit on memory, and so do its work too. An i386 program's mmap has its arguments in memory.
 		{names: strings.Fields("mmap mmap2"), scope: scope{inputs: true}, when: []seccomp.Test{seccomp.Not(seccomp.Has(3, unix.MAP_ANONYMOUS))}, enter: func(t *tracer, th *thread) bool {
 			if th.narrow || t.inputAt(th, th.int(4)) != nil {

@@ -13,7 +13,7 @@ import (
 // what a program has used, be it to check software, to reuse a result or to resume an image, goes by one walk, which the tracer
 // makes while the thread is stopped at its call.
 
-// A Way is what one lookup has passed. None of its paths has a link or a dot before its last part.
+// A Way is what one lookup has passed. Its paths are the tracer's, and none has a link or a dot before its last part.
 type Way struct {
 	Links []Link
 	// End is where it has led, or with Missing set the first name that was not there.
@@ -21,6 +21,8 @@ type Way struct {
 	Missing bool
 	// Opened says that the program may know End's bytes, and Listed that it has read its names.
 	Opened, Listed bool
+	// Layer says that an overlay shows all that lies in End, and that no way will tell of that.
+	Layer bool
 	// Unknown, if set, says why the program may have used names of which nothing is told.
 	Unknown string
 }
@@ -42,8 +44,13 @@ func (t *tracer) pass(w Way) {
 
 // follow walks a name as a thread's lookup does. denied says that the thread was kept out of a folder, as the tracer then may be.
 func (t *tracer) follow(thread int, name string, denied bool) (w Way) {
-	const mostLinks = 40                          // as in Linux
-	if folder := t.folderOf(name); folder != "" { // the way there has no links
+	const mostLinks = 40 // as in Linux
+	s, err := t.sightOf(thread)
+	if err != nil {
+		return Way{Unknown: err.Error()}
+	}
+	defer func() { w.End = s.ours(w.End) }()
+	if folder := t.folderOf(name); folder != "" && s.theirs == nil { // the way there has no links
 		w.End = folder[:strings.LastIndexByte(folder, '/')]
 		name = name[len(w.End):]
 	}
@@ -59,9 +66,13 @@ func (t *tracer) follow(thread int, name string, denied bool) (w Way) {
 			part = strconv.Itoa(thread)
 		}
 		next := w.End + "/" + part
-		switch target, err := t.look(next); {
+		at, target, err := s.ours(next), "", error(unix.EINVAL)
+		if s.mayAsk(at) {
+			target, err = t.look(at)
+		}
+		switch {
 		case err == nil:
-			if w.Links, name = append(w.Links, Link{next, target, name}), target+"/"+name; path.IsAbs(target) {
+			if w.Links, name = append(w.Links, Link{at, target, name}), target+"/"+name; path.IsAbs(target) {
 				w.End = ""
 			}
 		case errors.Is(err, unix.EINVAL):
@@ -81,14 +92,25 @@ func (t *tracer) followOpen(th *thread, fd int) {
 	if name := th.file(fd); name == "" {
 		t.pass(Way{Unknown: "a process has hidden a file that it has opened"})
 	} else {
-		t.opened(name)
+		t.trees.served = t.trees.served || name == "/dev/fuse"
+		t.opened(t.wayTo(th.id, Way{End: name}))
 	}
 }
 
+// wayTo gives a way that ends at the kernel's name for a thread's open file the tracer's name for that.
+func (t *tracer) wayTo(thread int, w Way) Way {
+	s, err := t.sightOf(thread)
+	if err != nil {
+		return Way{Unknown: err.Error()}
+	}
+	w.End = s.ours(w.End)
+	return w
+}
+
 // opened notes a file by a name that has no links.
-func (t *tracer) opened(name string) {
-	t.listRead(name)
-	t.pass(Way{End: name, Opened: true})
+func (t *tracer) opened(w Way) {
+	t.listRead(w.End)
+	t.pass(Way{End: w.End, Opened: true, Unknown: w.Unknown})
 }
 
 // followProgram notes what the kernel reads to run a file.
@@ -99,7 +121,10 @@ func (t *tracer) followProgram(thread int, name string) {
 		if t.pass(w); w.End == "" || w.Missing {
 			return
 		}
-		t.opened(w.End)
+		t.opened(w)
+		if s, _ := t.sightOf(thread); !s.mayAsk(w.End) {
+			return
+		}
 		next, err := interpreterOf(w.End)
 		if err != nil {
 			t.pass(Way{Unknown: err.Error()})

@@ -24,8 +24,8 @@ import (
 // The invariant: no run is kept that may have taken those zeros for the file's, or have passed them on to a copy of its own.
 // The pilot does not answer these reads, so the view is given only to a traced program. The tracer accounts for every way in which
 // that gets an input's bytes, as it must to hold them to their sums. It sees a call that reads, or that asks where the holes are.
-// Of the other ways, such as a map, it tells only that they are in use. The kernel's cache must then show which pages were touched,
-// though it forgets those that it has dropped (bug 8335).
+// Of the other ways, such as a map, it tells only that they are in use. The kernel's cache must then show which pages were touched.
+// The tracer keeps the program from emptying that, and since Linux 6.5 the kernel tells of pages that it has dropped by itself (bug 8335).
 
 // stagedView is what is known of a view that is a file in the sandbox.
 type stagedView struct {

@@ -40,7 +40,7 @@ func (s Stamp) CachesHole(offset int64) bool {
 }
 
 // Cached returns the middle of the first row of a file's pages, from an offset on, that the kernel has in memory. It is 0 if there is none.
-// A page of a hole is there only if it has been read, or one beside it.
+// A page of a hole is there only if it has been read, or one beside it. For those that it has dropped to make room, it returns from.
 func (s Stamp) Cached(from int64) (int64, error) {
 	f, err := os.Open(s.Path)
 	if err != nil {
@@ -65,6 +65,10 @@ func (s Stamp) Cached(from int64) (int64, error) {
 		if end > first {
 			return from + int64((first+end)/2*page), nil
 		}
+	}
+	var stat unix.Cachestat_t // which needs Linux 6.5
+	if unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{Off: uint64(from)}, &stat, 0) == nil && stat.Cache+stat.Evicted > 0 {
+		return from, nil
 	}
 	return 0, nil
 }
