@@ -220,7 +220,7 @@ func TestAFullDayOfCharts(t *testing.T) {
 	b.do(chromedp.EmulateViewport(1280, 800))
 	b.open("grid?span=24h")
 	b.shows(".region", "Hit rate 75% over 24h", "1,000", "1 GB/s")
-	if ticks := b.eval(`[...document.querySelector(".axis").children].map((t) => Math.round((Date.now() - Date.parse(t.dateTime)) / 36e5) + " " + /^\d\d:\d\d$/.test(t.innerText))`); ticks != "24 true,12 true,0 true" {
+	if ticks := b.eval(`[...document.querySelector(".axis").children].map((t) => Math.round((Date.now() - Date.parse(t.dateTime)) / 36e5) + " " + /^\d\d:\d\d UTC$/.test(t.innerText))`); ticks != "24 true,12 true,0 true" {
 		t.Errorf("the times under a chart are %s", ticks)
 	}
 	b.mouse(chromedp.MouseMoved, "svg:has(.link)", 0.1)

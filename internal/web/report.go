@@ -21,6 +21,11 @@ type reportPage struct {
 	Chart    chart
 }
 
+// Period is in the form that the boxes take.
+func (p reportPage) Period() string {
+	return fmt.Sprintf("from %s UTC to %s UTC", units.Moment(p.GetFromMs()), units.Moment(p.GetToMs()))
+}
+
 func reportView(ctx context.Context, v visit) (page, error) {
 	view, p := reportPage{From: v.query.Get("from"), To: v.query.Get("to")}, page{Title: "Report", Tab: "report"}
 	var from, to units.Moment

@@ -1,12 +1,20 @@
 package web_test
 
 import (
+	"encoding/json"
 	"net/http/httptest"
+	"net/url"
 	"os/exec"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+
+	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/web"
 )
@@ -70,4 +78,55 @@ func TestAJobIsFoundByItsReason(t *testing.T) {
 	if _, body := get(t, serveAs(t, g, "ada")+"task?q=47&id="+strings.TrimSpace(task)); !strings.Contains(body, `id="job-0"`) {
 		t.Errorf("the page is %s", body)
 	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestTheSearchBoxSelectsAsTheCommandLineDoes(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	g.Write(g.Archive, "d/a", nil)
+	g.Run("dataset", "add", "ul18", "d")
+	g.Run("submit", "--wait", "--name", "ul18/tnp_failed", "--", "true")
+	g.Try("submit", "--wait", "--name", "ul18/abandoned_cuts", "--final-exit", "1", "--", "false")
+	g.Run("submit", "--wait", "--name", "UL18/upper", "--dataset", "ul18", "--", "true", "{input}")
+	swept := g.Run("submit", "--wait", "--name", "ul18/probes", "--each", "probe=passed,failed", "--", "true", "{probe}")
+	for _, c := range [][2]string{{"ul18/*", "failed"}, {"ul18/*", "done"}, {"ul18*", "done failed"}, {"*upper *cuts", "failed done"}} {
+		var want, got []string
+		for line := range strings.Lines(g.Run(slices.Concat([]string{"status", "--json", "--state", strings.ReplaceAll(c[1], " ", ",")}, strings.Fields(c[0]))...)) {
+			var s struct{ Name string }
+			want = append(want, must(&s, json.Unmarshal([]byte(line), &s)).Name)
+		}
+		for _, s := range must(g.Admin.Tasks.ListTasks(t.Context(), &api.ListTasksRequest{Search: c[0] + " " + c[1]})).GetTasks() {
+			got = append(got, s.GetName())
+		}
+		slices.Sort(want)
+		if slices.Sort(got); len(want) == 0 || !slices.Equal(got, want) {
+			t.Errorf("%q finds %q, and the command %q", c, got, want)
+		}
+	}
+	if jobs := must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: must(strconv.ParseUint(swept, 10, 64)), Search: "failed"})).GetJobs(); len(jobs) > 0 {
+		t.Error("a label is taken for a state:", jobs)
+	}
+}
+
+func TestTheReportShowsTheTimesThatItsBoxesTake(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	g.Run("submit", "--wait", "--", "sleep", "2")
+	proxy, secret := web.Proxy(g.Admin)
+	b := newBrowser(t, proxy, secret)
+	must(chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "Asia/Tokyo"}))
+	b.open("report")
+	period, first := b.eval(`document.querySelector("#night").innerText`), b.eval(`document.querySelector("time").innerText`)
+	if !strings.Contains(period, "had work from") || !regexp.MustCompile(`from \S+ `+strings.TrimSuffix(first, " UTC")+`:\d\d UTC`).MatchString(period) {
+		t.Fatalf("the chart begins at %s, and the page says %s", first, period)
+	}
+	b.open("report?from=" + url.QueryEscape(first))
+	b.shows("#night", "had work")
 }

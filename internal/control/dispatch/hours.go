@@ -76,7 +76,10 @@ func (r *reconciler) sweepHours() {
 	moved, counted := map[string]hours.Region{}, make(map[string]*api.CacheStats, len(r.caches.byName))
 	for name, c := range r.caches.byName {
 		was, is, sum := r.hours.counted[name], c.stats, moved[c.region]
-		if counted[name] = is; was != nil {
+		if is.GetServedBytes() < was.GetServedBytes() && is != nil { // it has restarted, and counts from zero
+			was = &api.CacheStats{}
+		}
+		if counted[name] = cmp.Or(is, was); was != nil && is != nil {
 			sum.Fetched += float64(max(fetched(is)-fetched(was), 0))
 			sum.Served += float64(max(is.GetServedBytes()-was.GetServedBytes(), 0))
 			if now, then := is.GetWaits(), was.GetWaits(); now.GetOfOrigins() >= then.GetOfOrigins() && now.GetOfOthers() >= then.GetOfOthers() { // or it has restarted

@@ -33,9 +33,9 @@ type Clerk struct {
 	flows      []*region // in the planner's order
 	idle, lent float64   // cores, at the last look
 	looked     float64
-	busy       bool   // the grid had work then
-	round      demand // of the visits so far
-	demand     demand // of the last whole round
+	work       [2]float64 // the last time between two looks in which the grid had work
+	round      demand     // of the visits so far
+	demand     demand     // of the last whole round
 
 	generation, seq uint64 // of the open entry
 	periods         map[period]*sums

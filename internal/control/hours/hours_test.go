@@ -391,6 +391,25 @@ func TestTheLinksBoundCountsOnlyColdBytesWhileThereIsWork(t *testing.T) {
 	}
 }
 
+func TestTheTrafficOfAllWorkIsCountedThoughItIsHeardOfLate(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.pass(30)
+	s := g.start(1, 0)
+	g.rates[0] = 100
+	g.pass(4 * tick)
+	g.end(s, 0, api.Outcome_OUTCOME_SUCCEEDED, &api.Usage{WallS: 4 * tick})
+	g.task(1)
+	g.pass(2 * tick) // in which the caches tell of the rest
+	g.rates[0] = 0
+	g.pass(60)
+	g.rates[0] = 100 // of no job's
+	g.pass(30)
+	if r := g.report().GetRegions()[0]; math.Abs(r.GetFetchedBytes()-600*tick) > 1 {
+		t.Errorf("%v bytes are counted of %v", r.GetFetchedBytes(), 600*tick)
+	}
+}
+
 func TestIdleTimeBetweenBurstsOfWorkIsRecorded(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)

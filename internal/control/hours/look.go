@@ -71,21 +71,29 @@ func (c *Clerk) Look(s Scene) {
 	rates, bytes := c.survey(s)
 	c.visitSome(s)
 	busy := c.shareCores(rates)
-	if !c.busy { // they were moved, or could have been, before this work came
-		bytes = &sums{}
+	if busy && s.Now > c.looked {
+		c.work = [2]float64{c.looked, s.Now}
+	}
+	// Caches tell of their traffic late, so what is heard within a lease of some work is that work's.
+	if from, until := c.work[0], c.work[1]; until > from && s.Now-until <= s.Lease {
+		c.over(from, until, func(p *sums, a, b float64) {
+			for k, n := range bytes.rows {
+				if busy || k.kind != linkBytes {
+					p.add(k, n*(b-a)/(until-from))
+					c.news = c.news || n > 0
+				}
+			}
+		})
 	}
 	c.over(c.looked, s.Now, func(p *sums, from, to float64) {
 		for k, rate := range rates.rows {
 			p.add(k, rate*(to-from))
 		}
-		for k, n := range bytes.rows {
-			p.add(k, n*(to-from)/(s.Now-c.looked))
-		}
 		if busy {
 			p.worked(c.ms(from), c.ms(to))
 		}
 	})
-	c.looked, c.busy, c.news = s.Now, busy, c.news || busy
+	c.looked, c.news = s.Now, c.news || busy
 }
 
 // survey takes in the sites and links. It returns what they add in a second, and what they have added since the last look.

@@ -19,18 +19,45 @@ const (
 	longestSearch = 1000 // in bytes
 )
 
-// A search is the words that a task or job must all have.
-type search []string
+// A search has the meaning of a command line: a state's name selects by that alone, as --state does, and a pattern by a task's
+// whole name. Any of several states will do, and any of several patterns. The other words must all be found.
+type search struct {
+	states, patterns []string
+	words            []string // in lower case
+}
 
-func newSearch(text string) search {
+func newTaskSearch(text string) search {
+	return newSearch(text, api.IsNamePattern, queue.Queued, queue.Running, queue.Held, queue.Done, queue.Failed, queue.Cancelled)
+}
+
+// A job has no name, so a pattern is one of the words to find.
+func newJobSearch(text string) search {
+	return newSearch(text, func(string) bool { return false }, queue.Queued, queue.Running, queue.Held, queue.Committed, queue.Failed, queue.Cancelled)
+}
+
+func newSearch(text string, isPattern func(string) bool, states ...string) (s search) {
 	const mostWords = 16
-	words := strings.Fields(strings.ToLower(text))
-	return words[:min(len(words), mostWords)]
+	words := strings.Fields(text)
+	for _, word := range words[:min(len(words), mostWords)] {
+		switch lower := strings.ToLower(word); {
+		case slices.Contains(states, lower):
+			s.states = append(s.states, lower)
+		case isPattern(word):
+			s.patterns = append(s.patterns, word)
+		default:
+			s.words = append(s.words, lower)
+		}
+	}
+	return s
+}
+
+func (s search) allows(state string) bool {
+	return len(s.states) == 0 || slices.Contains(s.states, state)
 }
 
 // finds reports whether each word is one of exact, or is in one of texts, or is a pattern that one fits.
 func (s search) finds(exact, texts []string) bool {
-	return !slices.ContainsFunc(s, func(word string) bool {
+	return !slices.ContainsFunc(s.words, func(word string) bool {
 		return !slices.Contains(exact, word) && !slices.ContainsFunc(texts, func(text string) bool {
 			text = strings.ToLower(text)
 			return strings.Contains(text, word) || api.IsNamePattern(word) && api.NameFits(word, text)
@@ -39,10 +66,12 @@ func (s search) finds(exact, texts []string) bool {
 }
 
 func (s search) findsTask(r pebble.Reader, status *api.TaskStatus, byUser bool) (bool, error) {
-	exact, texts := []string{strconv.FormatUint(status.GetTask(), 10)}, []string{status.GetName()}
-	if status.GetRetryOf() == 0 {
-		exact = append(exact, status.GetState())
+	isNamed := len(s.patterns) == 0 || slices.ContainsFunc(s.patterns, func(p string) bool { return api.NameFits(p, status.GetName()) })
+	selects := len(s.states)+len(s.patterns) > 0 // which leaves out retries, since the first task has the name and the state that count
+	if !isNamed || !s.allows(status.GetState()) || selects && status.GetRetryOf() != 0 {
+		return false, nil
 	}
+	exact, texts := []string{strconv.FormatUint(status.GetTask(), 10)}, []string{status.GetName()}
 	if byUser {
 		texts = append(texts, status.GetUser())
 	}
@@ -63,12 +92,12 @@ func (s search) findsTask(r pebble.Reader, status *api.TaskStatus, byUser bool) 
 }
 
 func (s search) findsJob(task uint64, job *api.Job) bool {
-	if len(s) == 0 {
-		return true
+	if isAllowed := s.allows(job.GetState()); !isAllowed || len(s.words) == 0 {
+		return isAllowed
 	}
 	texts := slices.Concat(job.GetInputs(), job.GetArgs(), []string{job.GetDataset(), job.GetReason()})
 	for name, value := range job.GetLabels() {
 		texts = append(texts, name+"="+value)
 	}
-	return s.finds([]string{fmt.Sprint(job.GetJob()), fmt.Sprint(task, ".", job.GetJob()), job.GetState()}, texts)
+	return s.finds([]string{fmt.Sprint(job.GetJob()), fmt.Sprint(task, ".", job.GetJob())}, texts)
 }

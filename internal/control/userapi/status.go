@@ -91,7 +91,7 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 	}
 	list, err := frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.ListTasksResponse, error) {
 		resp, statuses := &api.ListTasksResponse{}, queue.NewStatuses(r)
-		wanted, seen := newSearch(req.GetSearch()), 0
+		wanted, seen := newTaskSearch(req.GetSearch()), 0
 		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
 			if len(resp.GetTasks()) == pageSize(req.GetLimit()) || seen == tasksSearched {
 				resp.NextBefore = id + 1
@@ -235,13 +235,13 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 				state = ""
 			}
 		}
-		inputs, wanted, seen := 0, newSearch(req.GetSearch()), 0
+		inputs, wanted, seen := 0, newJobSearch(req.GetSearch()), 0
 		return resp, chain.Each(req.GetFrom(), state, func(v *queue.View, number uint32) (bool, error) {
 			if len(resp.GetJobs()) == pageSize(req.GetLimit()) || inputs > inputsPerPage || seen > itemsSearched {
 				resp.Next = &number
 				return false, nil
 			}
-			job, err := describeJob(r, chain, number, !req.GetWithoutInputs() || len(wanted) > 0)
+			job, err := describeJob(r, chain, number, !req.GetWithoutInputs() || len(wanted.words) > 0)
 			seen += 1 + len(job.GetInputs()) + len(job.GetSeeds())
 			if req.GetWithPieces() && err == nil {
 				err = addPieces(v, job)

@@ -22,6 +22,7 @@ func (*Moment) Type() string { return "time" }
 
 // Set takes a date with or without a time, the last time that the clock read 18:00 or the like, or how long ago. All are in UTC unless they say otherwise.
 func (m *Moment) Set(text string) error {
+	text = strings.TrimSuffix(text, " UTC") // as tess prints times
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
 		if t, err := time.Parse(layout, text); err == nil {
 			*m = Moment(t.UnixMilli())

@@ -36,7 +36,6 @@ async function refresh() {
 // A log that shows its end goes on showing it. One that has been scrolled back stays as it is.
 function update(fresh) {
   const read = [...main.querySelectorAll("pre")].filter((log) => !atEnd(log));
-  localTimes(fresh);
   morph(main, fresh, read);
   for (const log of main.querySelectorAll("pre")) if (!read.includes(log)) log.scrollTop = log.scrollHeight;
   showPauses();
@@ -72,11 +71,8 @@ function morph(old, fresh, kept) {
   at?.remove();
 }
 
-const clock = (ms) => new Date(ms).toLocaleTimeString([], { hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
-
-function localTimes(root) {
-  for (const time of root.querySelectorAll("time")) time.textContent = clock(Date.parse(time.dateTime));
-}
+// Times are in UTC, as the command line and the report's boxes take them.
+const clock = (ms) => `${new Date(ms).toISOString().slice(11, 16)} UTC`;
 
 // Pointing at a chart gives its figures at that time.
 function readChart(event) {
@@ -92,7 +88,6 @@ function readChart(event) {
   tip.style.top = `${box.top - tip.offsetHeight - 4}px`;
 }
 
-localTimes(main);
 for (const log of main.querySelectorAll("pre")) log.scrollTop = log.scrollHeight;
 for (const event of ["selectionchange", "scroll"]) document.addEventListener(event, () => setTimeout(showPauses), true);
 for (const event of ["pointerdown", "pointermove", "pointerup", "pointercancel", "contextmenu"]) {
