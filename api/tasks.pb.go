@@ -1603,6 +1603,8 @@ type Verdict struct {
 	Retries       uint32                 `protobuf:"varint,4,opt,name=retries,proto3" json:"retries,omitempty"`                      // it is of the outputs that the task has with so many
 	AtMs          int64                  `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                // when it was given
 	HoldsBack     bool                   `protobuf:"varint,6,opt,name=holds_back,json=holdsBack,proto3" json:"holds_back,omitempty"` // the task would be done but for it
+	Judge         uint64                 `protobuf:"varint,7,opt,name=judge,proto3" json:"judge,omitempty"`                          // who gives it, if sessions may share the task by its key. To give "pending" is to ask to be heard.
+	Judges        []*Verdict             `protobuf:"bytes,8,rep,name=judges,proto3" json:"judges,omitempty"`                         // only as it is stored: the last word of each of those
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1677,6 +1679,20 @@ func (x *Verdict) GetHoldsBack() bool {
 		return x.HoldsBack
 	}
 	return false
+}
+
+func (x *Verdict) GetJudge() uint64 {
+	if x != nil {
+		return x.Judge
+	}
+	return 0
+}
+
+func (x *Verdict) GetJudges() []*Verdict {
+	if x != nil {
+		return x.Judges
+	}
+	return nil
 }
 
 type TaskStatus struct {
@@ -1985,8 +2001,8 @@ type ListTasksRequest struct {
 	AllUsers bool                   `protobuf:"varint,1,opt,name=all_users,json=allUsers,proto3" json:"all_users,omitempty"` // admins only
 	Before   uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`                     // tasks come newest first; 0 starts at the newest
 	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Words that must each be the task's number or state, or be in its name, user, datasets or sweeps, whatever their case.
-	// A word with * or ? must fit the whole name. A state does not find retries, since the first task has the state that counts.
+	// The task must be in one of the states that are named, and its name must fit one of the words with * or ?. Neither finds retries.
+	// Each other word must be the task's number, or be in its name, user, datasets or sweeps, whatever its case.
 	// A search reads a bounded number of tasks, so a page may be short, or empty, before the last.
 	Search        string `protobuf:"bytes,20,opt,name=search,proto3" json:"search,omitempty"`
 	Name          string `protobuf:"bytes,21,opt,name=name,proto3" json:"name,omitempty"` // only tasks whose whole name fits this, in which * is any text and ? one character
@@ -2118,7 +2134,7 @@ type JobsRequest struct {
 	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"` // 0 is 1,000; at most 10,000, and fewer if they have many inputs
 	WithoutInputs bool                   `protobuf:"varint,5,opt,name=without_inputs,json=withoutInputs,proto3" json:"without_inputs,omitempty"`
-	// Words that must each be the job's number or state, or be in an input's path, its dataset, an argument or a label as NAME=VALUE.
+	// The job must be in one of the states that are named. Each other word must be its number, or be in an input's path, its dataset, an argument or a label as NAME=VALUE.
 	// A search reads a bounded number of jobs, so a page may be short, or empty, before the last.
 	Search        string `protobuf:"bytes,20,opt,name=search,proto3" json:"search,omitempty"`
 	WithNeeds     bool   `protobuf:"varint,544,opt,name=with_needs,json=withNeeds,proto3" json:"with_needs,omitempty"`    // also say what each job asks of the grid
@@ -5982,7 +5998,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\x12 \n" +
 	"\vfor_verdict\x18\x94\n" +
 	" \x01(\bR\n" +
-	"forVerdict\"\x99\x01\n" +
+	"forVerdict\"\xd9\x01\n" +
 	"\aVerdict\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -5990,7 +6006,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aretries\x18\x04 \x01(\rR\aretries\x12\x13\n" +
 	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x1d\n" +
 	"\n" +
-	"holds_back\x18\x06 \x01(\bR\tholdsBack\"\xe5\a\n" +
+	"holds_back\x18\x06 \x01(\bR\tholdsBack\x12\x14\n" +
+	"\x05judge\x18\a \x01(\x04R\x05judge\x12(\n" +
+	"\x06judges\x18\b \x03(\v2\x10.tess.v1.VerdictR\x06judges\"\xe5\a\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -6584,134 +6602,135 @@ var file_api_tasks_proto_depIdxs = []int32{
 	89,  // 29: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
 	93,  // 30: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
 	94,  // 31: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	95,  // 32: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	96,  // 33: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
-	19,  // 34: tess.v1.TaskStatus.verdict:type_name -> tess.v1.Verdict
-	20,  // 35: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	25,  // 36: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	92,  // 37: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	78,  // 38: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	79,  // 39: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
-	92,  // 40: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
-	27,  // 41: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	80,  // 42: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	34,  // 43: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	81,  // 44: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
-	26,  // 45: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	88,  // 46: tess.v1.Job.needs:type_name -> tess.v1.Needs
-	97,  // 47: tess.v1.Job.input_files:type_name -> tess.v1.File
-	98,  // 48: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	99,  // 49: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	98,  // 50: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	100, // 51: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	101, // 52: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	90,  // 53: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	102, // 54: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	20,  // 55: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,   // 56: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	4,   // 57: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	92,  // 58: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	30,  // 59: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	33,  // 60: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	34,  // 61: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	32,  // 62: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	31,  // 63: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
-	19,  // 64: tess.v1.Lineage.verdicts:type_name -> tess.v1.Verdict
-	103, // 65: tess.v1.WhyResponse.hours:type_name -> tess.v1.TaskHours
-	88,  // 66: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	4,   // 67: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	41,  // 68: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	44,  // 69: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	98,  // 70: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	41,  // 71: tess.v1.Visit.spent:type_name -> tess.v1.UsageRow
-	97,  // 72: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 73: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	97,  // 74: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	82,  // 75: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	83,  // 76: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	97,  // 77: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	97,  // 78: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	97,  // 79: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	46,  // 80: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	59,  // 81: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
-	46,  // 82: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	84,  // 83: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	97,  // 84: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	104, // 85: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	94,  // 86: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	85,  // 87: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	105, // 88: tess.v1.SetHashRequest.compared:type_name -> tess.v1.Comparison
-	98,  // 89: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	98,  // 90: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	68,  // 91: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	86,  // 92: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 93: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 94: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 95: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 96: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 97: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 98: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 99: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	21,  // 100: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	23,  // 101: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 102: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	28,  // 103: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	35,  // 104: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	37,  // 105: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	19,  // 106: tess.v1.Tasks.Judge:input_type -> tess.v1.Verdict
-	39,  // 107: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	42,  // 108: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	106, // 109: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
-	45,  // 110: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	49,  // 111: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	47,  // 112: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	52,  // 113: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	50,  // 114: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	54,  // 115: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	56,  // 116: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	58,  // 117: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	48,  // 118: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	61,  // 119: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	63,  // 120: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	70,  // 121: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	67,  // 122: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	65,  // 123: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 124: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 125: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 126: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 127: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 128: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 129: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	20,  // 130: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	22,  // 131: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	24,  // 132: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 133: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	29,  // 134: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	36,  // 135: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	38,  // 136: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	20,  // 137: tess.v1.Tasks.Judge:output_type -> tess.v1.TaskStatus
-	40,  // 138: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	43,  // 139: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	107, // 140: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
-	46,  // 141: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	46,  // 142: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	57,  // 143: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	53,  // 144: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	51,  // 145: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	55,  // 146: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	57,  // 147: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	60,  // 148: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	46,  // 149: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	62,  // 150: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	64,  // 151: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	71,  // 152: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	69,  // 153: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	66,  // 154: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	124, // [124:155] is the sub-list for method output_type
-	93,  // [93:124] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	19,  // 32: tess.v1.Verdict.judges:type_name -> tess.v1.Verdict
+	95,  // 33: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	96,  // 34: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	19,  // 35: tess.v1.TaskStatus.verdict:type_name -> tess.v1.Verdict
+	20,  // 36: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	25,  // 37: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	92,  // 38: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	78,  // 39: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	79,  // 40: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
+	92,  // 41: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	27,  // 42: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	80,  // 43: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	34,  // 44: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	81,  // 45: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
+	26,  // 46: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
+	88,  // 47: tess.v1.Job.needs:type_name -> tess.v1.Needs
+	97,  // 48: tess.v1.Job.input_files:type_name -> tess.v1.File
+	98,  // 49: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	99,  // 50: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	98,  // 51: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	100, // 52: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	101, // 53: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	90,  // 54: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	102, // 55: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	20,  // 56: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,   // 57: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	4,   // 58: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	92,  // 59: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	30,  // 60: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	33,  // 61: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	34,  // 62: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	32,  // 63: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	31,  // 64: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
+	19,  // 65: tess.v1.Lineage.verdicts:type_name -> tess.v1.Verdict
+	103, // 66: tess.v1.WhyResponse.hours:type_name -> tess.v1.TaskHours
+	88,  // 67: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 68: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	41,  // 69: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	44,  // 70: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	98,  // 71: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	41,  // 72: tess.v1.Visit.spent:type_name -> tess.v1.UsageRow
+	97,  // 73: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 74: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	97,  // 75: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	82,  // 76: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	83,  // 77: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	97,  // 78: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	97,  // 79: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	97,  // 80: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	46,  // 81: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	59,  // 82: tess.v1.ShowDatasetResponse.trees:type_name -> tess.v1.TreeCount
+	46,  // 83: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	84,  // 84: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	97,  // 85: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	104, // 86: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	94,  // 87: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	85,  // 88: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	105, // 89: tess.v1.SetHashRequest.compared:type_name -> tess.v1.Comparison
+	98,  // 90: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	98,  // 91: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	68,  // 92: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	86,  // 93: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 94: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 95: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 96: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 97: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 98: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 99: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 100: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	21,  // 101: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	23,  // 102: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 103: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	28,  // 104: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	35,  // 105: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	37,  // 106: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	19,  // 107: tess.v1.Tasks.Judge:input_type -> tess.v1.Verdict
+	39,  // 108: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	42,  // 109: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	106, // 110: tess.v1.Accounts.Report:input_type -> tess.v1.HoursRequest
+	45,  // 111: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	49,  // 112: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	47,  // 113: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	52,  // 114: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	50,  // 115: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	54,  // 116: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	56,  // 117: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	58,  // 118: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	48,  // 119: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	61,  // 120: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	63,  // 121: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	70,  // 122: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	67,  // 123: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	65,  // 124: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 125: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 126: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 127: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 128: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 129: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 130: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	20,  // 131: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	22,  // 132: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	24,  // 133: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 134: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	29,  // 135: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	36,  // 136: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	38,  // 137: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	20,  // 138: tess.v1.Tasks.Judge:output_type -> tess.v1.TaskStatus
+	40,  // 139: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	43,  // 140: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	107, // 141: tess.v1.Accounts.Report:output_type -> tess.v1.Hours
+	46,  // 142: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	46,  // 143: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	57,  // 144: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	53,  // 145: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	51,  // 146: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	55,  // 147: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	57,  // 148: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	60,  // 149: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	46,  // 150: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	62,  // 151: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	64,  // 152: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	71,  // 153: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	69,  // 154: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	66,  // 155: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	125, // [125:156] is the sub-list for method output_type
+	94,  // [94:125] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }

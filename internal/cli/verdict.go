@@ -13,7 +13,8 @@ import (
 func newJudgeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "judge TASK", Short: "Give a task's verdict, or else wait a while for it to be due, and print the task's status", Args: wantArgs(1, 1), Hidden: true}
 	v := &api.Verdict{}
-	cmd.Flags().StringVar(&v.State, "verdict", "", "due, lapsed, passed or refused")
+	cmd.Flags().StringVar(&v.State, "verdict", "", "pending, due, lapsed, passed or refused")
+	cmd.Flags().Uint64Var(&v.Judge, "judge", 0, "a number that tells this judge from those of other sessions with the task's key")
 	cmd.Flags().StringVar(&v.Reason, "reason", "", "why it is refused or has lapsed, or what is left in doubt")
 	cmd.Flags().Uint32Var(&v.Retries, "retries", 0, "how many retries the task had when its outputs were fetched")
 	return onTarget(cmd, false, func(c *client.Client, t target, _ []string) (err error) {

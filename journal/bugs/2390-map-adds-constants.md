@@ -38,3 +38,6 @@ A count of events from a list of their numbers does not grow with copies either,
 **Cost.** About six more calls of at most 0.25 s each for a trial, or of the whole range where a number is rare, and a trial for each range that fills a new name. It is not measured on a benchmark. A count of ranges needs `reduce=` or a list.
 
 **In 0.9.0.** Bare numbers are refused, and each value [says how it is joined](../declared-joins.md). The trials are gone. `test_adding.py` and `test_rules.py` test it.
+
+**Why the comparison at home does not catch it.** It could hold one call on a range against the join of two calls on its halves. But `tess.Sum(1)`, which counts ranges, then looks just like a luminosity,
+and a sum of smeared values just like a mean. To tell those apart takes the trials again. So nothing was built.

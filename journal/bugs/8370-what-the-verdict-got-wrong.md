@@ -17,5 +17,5 @@ The judge of a failed map also stayed for a day, not an hour, once its grid had 
 
 **Cost.** One more fork for a map with a key, until its result is taken, and one walk of the session's objects for each fork.
 
-**What is left.** A refusal cannot take back a pass, since others may have built on it. So if two sessions share a key while the jobs run, and only the first would pass them, the second one's `result()` raises, but its later tasks take the outputs.
+**What was left,** and is [since fixed](8370-8372-8376-8511-8514-8516-the-verdicts-loose-ends.md). A refusal cannot take back a pass, since others may have built on it. So if two sessions share a key while the jobs run, and only the first would pass them, the second one's `result()` raises, but its later tasks take the outputs.
 A map whose working folder is removed before its verdict is still refused: the files that its jobs lacked can no longer be looked for.

@@ -14,6 +14,6 @@
 **Cost.** Two more commands for each set of files that a retry's jobs had. A file that the function looks for, and that comes between a retry with files and its verdict, now refuses the map.
 If a second call with a key cannot read the inputs, a setting that only its session has brings a warning and no refusal.
 
-**What is left.** 8514: a retry that sends a mended copy from another folder is refused, since the judge reads the file at its first path. Showing it the retry's own files would end that, but no command fetches them.
-8516: the Arrow table that awkward makes is refused, since its types are rebuilt by a method that the loader does not allow. Both have a test that is expected to fail.
+**What was left.** All but 8515 are [since fixed](8370-8372-8376-8511-8514-8516-the-verdicts-loose-ends.md). 8514: a retry that sends a mended copy from another folder is refused, since the judge reads the file at its first path. Showing it the retry's own files would end that, but no command fetches them.
+8516: the Arrow table that awkward makes is refused, since its types are rebuilt by a method that the loader does not allow.
 8515: a key keeps another session's refusal after its cause is mended. A map with `check=False` still overlooks a file that came after `map` and that a retry left out.

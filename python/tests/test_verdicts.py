@@ -2,6 +2,7 @@
 
 import functools
 import os
+import shutil
 import struct
 import subprocess
 import sys
@@ -14,7 +15,7 @@ import uproot
 from conftest import count
 
 import tess
-from tess import checking, judging, ledger, rereading
+from tess import checking, judges, judging, ledger, rereading, spares
 
 pytestmark = pytest.mark.usefixtures("grid")
 LOST = "computes something else in a job than here"
@@ -151,6 +152,7 @@ def test_a_sessions_consent_does_not_cover_a_later_retry(tmp_path, monkeypatch, 
     assert first.status()["verdict"]["state"] == "passed"
     cuts()["scale"] = scale
     monkeypatch.setattr(judging, "attend", lambda *_: None)  # so that the first call's judge is the one to be heard
+    monkeypatch.setattr(judging, "enrol", lambda *_: None)
     second = start()
     (tmp_path / "gain").write_text("1")
     subprocess.run(["tess", "retry", str(second.id), "--send=gain"], check=True)
@@ -158,8 +160,9 @@ def test_a_sessions_consent_does_not_cover_a_later_retry(tmp_path, monkeypatch, 
         assert second.result() == 3800
 
 
+@pytest.mark.parametrize("check", [True, False])  # bug 8511
 @pytest.mark.parametrize("is_sent", [False, True])
-def test_a_file_that_a_retry_leaves_out_refuses_the_map(tmp_path, monkeypatch, is_sent):
+def test_a_file_that_a_retry_leaves_out_refuses_the_map(tmp_path, monkeypatch, is_sent, check):
     monkeypatch.chdir(tmp_path)
 
     def select(events):
@@ -167,7 +170,7 @@ def test_a_file_that_a_retry_leaves_out_refuses_the_map(tmp_path, monkeypatch, i
         return tess.Sum(len(events[events.number >= least]) * int(np.loadtxt("gain")))
 
     with pytest.raises(tess.TaskFailed, match="gain"):
-        (task := tess.map(select, "tree")).wait()
+        (task := tess.map(select, "tree", check=check)).wait()
     (tmp_path / "cut").write_text("9999")
     (tmp_path / "gain").write_text("1")
     subprocess.run(["tess", "retry", str(task.id), "--send=gain", *["--send=cut"] * is_sent], check=True)
@@ -300,19 +303,18 @@ def test_a_project_in_the_environments_folder_is_no_part_of_it(tmp_path):
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == f"{tmp_path}/cut.txt\n"
 
 
-@pytest.mark.xfail(reason="8514: the judge does not fetch what a retry sent", raises=tess.TaskFailed, strict=True)
-def test_a_retry_may_send_a_mended_copy_from_another_folder(tmp_path, monkeypatch):
+@pytest.mark.parametrize("padding", [0, 3 << 20])  # large files are sent in another form
+def test_a_retry_may_send_a_mended_copy_from_another_folder(tmp_path, monkeypatch, padding):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "gain").write_text("two")
     with pytest.raises(tess.TaskFailed, match="ValueError"):
         (task := tess.map(lambda events: tess.Sum(len(events) * int(np.loadtxt("gain"))), "tree", send="gain")).wait()
     (tmp_path / "mended").mkdir()
-    (tmp_path / "mended/gain").write_text("2")
+    (tmp_path / "mended/gain").write_text("2 #" + os.urandom(padding).hex())
     subprocess.run(["tess", "retry", str(task.id), f"--send={tmp_path}/mended/gain"], check=True)
     assert task.result() == 7600
 
 
-@pytest.mark.xfail(reason="8516: awkward's Arrow types are not loaded as data", raises=tess.TaskFailed, strict=True)
 def test_a_map_may_return_the_arrow_table_of_an_awkward_array():
     pytest.importorskip("pyarrow")
 
@@ -322,3 +324,96 @@ def test_a_map_may_return_the_arrow_table_of_an_awkward_array():
         return awkward.to_arrow_table(events[:1])
 
     assert len(tess.map(table, "tree", columns="number", reduce=lambda a, b: a).result()) == 1
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """A task that keeps those after it from starting, and what lets them."""
+    task = tess.submit(["test", "-e", "open"], estimate="1s", final_exit=1)
+
+    def go():
+        with pytest.raises(tess.TaskFailed):
+            task.wait()
+        (tmp_path / "open").touch()
+        subprocess.run(["tess", "retry", str(task.id), f"--send={tmp_path}/open"], check=True)
+
+    return task, go
+
+
+@pytest.mark.parametrize("scale", [1, 2])
+def test_later_tasks_wait_for_every_session_that_has_sent_a_key(gate, monkeypatch, scale):
+    cuts = functools.cache(lambda: {})
+
+    def start():
+        options = {"key": f"skim after {gate[0].id}", "after": gate[0], "write": "s.root"}
+        return tess.map(lambda events: {"x": events.number * cuts().get("scale", 1)}, "tree", **options)
+
+    start()
+    cuts()["scale"] = scale
+    monkeypatch.setattr(judging, "_finding", lambda *a, usual=judging._finding: time.sleep(4) or usual(*a))
+    later = tess.map(count, input_task=start())
+    gate[1]()
+    with pytest.raises(tess.TaskFailed, match=LOST) if scale > 1 else nullcontext():  # bug 8370
+        assert later.result() == 3800
+
+
+def test_a_map_that_is_cancelled_and_retried_has_its_judge(gate):
+    (task := tess.map(count, "tree", after=gate[0])).cancel()  # bug 8372
+    time.sleep(1)
+    subprocess.run(["tess", "retry", "--cancelled", str(task.id)], check=True)
+    gate[1]()
+    assert task.result() == 3800
+
+
+@pytest.mark.parametrize("name", ["cut", "other"])
+def test_a_map_is_judged_by_its_working_folder_as_it_was(gate, tmp_path, monkeypatch, name):
+    (folder := tmp_path / "work").mkdir()
+    monkeypatch.chdir(folder)
+    (folder / name).touch()
+    (folder / "gain").write_text("2")
+
+    def scaled(events):
+        return tess.Sum(len(events) * int(np.loadtxt("gain")) * (not os.path.exists("cut")))
+
+    task = tess.map(scaled, "tree", send="gain", after=gate[0])
+    monkeypatch.chdir(tmp_path)
+    shutil.rmtree(folder)  # bug 8373
+    gate[1]()
+    with pytest.raises(tess.TaskFailed, match=f"cannot see {folder}/cut") if name == "cut" else nullcontext():
+        assert task.result() == 7600
+    assert not folder.exists()
+
+
+@pytest.mark.parametrize("is_alive", [True, False])
+def test_a_session_knows_better_than_the_grid_whether_its_judge_has_gone(tmp_path, monkeypatch, is_alive):
+    def waking(caller, task, session, usual=judging.attend):
+        while is_alive and not (tmp_path / "woken").exists():
+            time.sleep(0.1)
+        return is_alive and usual(caller, task, session)
+
+    monkeypatch.setattr(judging, "attend", waking)
+    monkeypatch.setattr(judges, "revive", lambda task, usual=judges.revive: usual(task) or (tmp_path / "woken").touch())
+    task = tess.map(count, "tree")
+    later = tess.submit(["true"], after=task, estimate="1s")
+    while task.status()["verdict"]["state"] != "due":
+        time.sleep(0.1)
+    subprocess.run(["tess", "judge", "--verdict=lapsed", str(task.id)], check=True)  # as 90 s of silence would
+    with nullcontext() if is_alive else pytest.raises(tess.TaskFailed, match="has gone"):  # bug 8375
+        later.wait()
+        assert task.result() == 3800
+
+
+@pytest.mark.parametrize("most", [0, 1 << 40])
+def test_the_oldest_copies_that_wait_for_a_retry_give_way(tmp_path, monkeypatch, most):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(spares, "MOST_BYTES", most)
+    monkeypatch.setattr(spares, "NAME", f"spare-{most > 0:d}-{os.getpid()}")  # apart from those of other tests
+    tasks = [tess.map(lambda events: tess.Sum(len(events) * int(np.loadtxt("gain"))), "tree") for _ in range(3)]
+    for task in tasks:
+        with pytest.raises(tess.TaskFailed, match="gain"):
+            task.wait()
+    while not most and judges._tasks() & {task.id for task in tasks[:2]}:  # bug 8376
+        time.sleep(0.1)
+    (tmp_path / "gain").write_text("1")
+    subprocess.run(["tess", "retry", str((task := tasks[0 if most else -1]).id), "--send=gain"], check=True)
+    assert task.result() == 3800

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,11 +20,15 @@ import (
 // Invariant: such a task is Done only while it has a verdict that allows that, and that is of all its retries.
 // All that uses a task's outputs waits for Done, and so needs no rule of its own, but for what also takes an incomplete
 // task's: a delivery, and a merge that skips. Those ask Verdict.Allows.
+//
+// Sessions that send one key share a task, and each builds on it. Any of their judges may refuse it, but it passes only
+// once all of them have passed it, or have been silent for as long as makes a verdict lapse.
 
 const (
 	// JudgeSilence is how long a judge may be silent before a verdict that is due has lapsed. It can still be given then.
 	JudgeSilence = 90 * time.Second
 	maxVerdict   = 2000 // bytes of its reason, which ends with the remedy
+	maxJudges    = 32   // of one task, of which the longest silent is forgotten
 )
 
 // addVerdict lets a task's stored verdict bear on its state.
@@ -35,6 +40,7 @@ func (all *Statuses) addVerdict(s *standing, stored *api.Verdict) error {
 	switch {
 	case int(stored.GetRetries()) == len(s.GetRetries()) && isFinal(stored):
 		v = proto.CloneOf(stored)
+		v.Judges = nil
 	case HasEnded(s.TaskStatus) && s.GetCommitted() > 0:
 		counters := &Counters{}
 		if _, err := record.Get(all.r, countersKey(), counters); err != nil {
@@ -72,6 +78,12 @@ func (s *step) judge(c *api.Verdict) error {
 	if p == nil {
 		return notFound(c.GetTask())
 	}
+	if c.GetState() == api.VerdictPending && p.GetVerdict() != nil {
+		v := proto.CloneOf(p.GetVerdict())
+		v.Judges = heard(v.GetJudges(), c, s.now)
+		s.change(c.GetTask(), func(p *Progress) { p.Verdict = v })
+		return nil
+	}
 	status, err := OwnStatus(s.Batch, c.GetTask(), p)
 	s.Check(err)
 	was, waives := status.GetVerdict(), c.GetState() == api.VerdictWaived
@@ -84,13 +96,18 @@ func (s *step) judge(c *api.Verdict) error {
 		return nil
 	}
 	v := &api.Verdict{State: c.GetState(), Reason: c.GetReason(), Retries: c.GetRetries(), AtMs: s.now}
+	if v.Judges = heard(p.GetVerdict().GetJudges(), c, s.now); v.GetState() == api.VerdictPassed {
+		jobs, err := statusesWithin(s.Batch, 0).sumJobs(c.GetTask(), p)
+		s.Check(err)
+		v.State, v.Reason = consensus(v, jobs.GetEndedMs())
+	}
 	if waives {
 		v.Reason = "its owner has waived the check"
 		if was.GetState() == api.VerdictRefused {
 			v.Reason += ", which had found that " + was.GetReason()
 		}
 	}
-	v.Reason = strings.ToValidUTF8(v.GetReason()[:min(len(v.GetReason()), maxVerdict)], "")
+	v.Reason = shortReason(v)
 	s.change(c.GetTask(), func(p *Progress) { p.Verdict = v })
 	if v.Allows() {
 		delivering{s}.reopen(c.GetTask())
@@ -100,6 +117,38 @@ func (s *step) judge(c *api.Verdict) error {
 	news.Starts, news.Settled = append(news.Starts, waiters...), append(append(news.Settled, c.GetTask()), waiters...)
 	news.noteProgress(c.GetTask(), p)
 	return nil
+}
+
+func shortReason(v *api.Verdict) string {
+	return strings.ToValidUTF8(v.GetReason()[:min(len(v.GetReason()), maxVerdict)], "")
+}
+
+// heard returns the judges' last words, with a new one.
+func heard(judges []*api.Verdict, c *api.Verdict, now int64) []*api.Verdict {
+	if c.GetJudge() == 0 {
+		return judges
+	}
+	others := slices.DeleteFunc(slices.Clone(judges), func(j *api.Verdict) bool { return j.GetJudge() == c.GetJudge() })
+	word := &api.Verdict{Judge: c.GetJudge(), State: c.GetState(), Reason: shortReason(c), Retries: c.GetRetries(), AtMs: now}
+	return append(others[max(0, len(others)+1-maxJudges):], word)
+}
+
+// consensus returns what one judge's pass comes to. A judge is silent only from when the jobs ended.
+func consensus(pass *api.Verdict, endedMs int64) (state, reason string) {
+	reason = pass.GetReason()
+	for _, j := range pass.GetJudges() {
+		isCurrent := j.GetRetries() == pass.GetRetries()
+		switch {
+		case isCurrent && j.GetState() == api.VerdictPassed:
+			reason = cmp.Or(reason, j.GetReason())
+		case pass.GetAtMs()-max(endedMs, j.GetAtMs()) > JudgeSilence.Milliseconds():
+		case isCurrent && j.GetState() == api.VerdictLapsed:
+			return api.VerdictLapsed, j.GetReason()
+		default:
+			return api.VerdictDue, ""
+		}
+	}
+	return api.VerdictPassed, reason
 }
 
 // verdictWait is what a task's verdict says to those that await the task. It is zero if that is not what keeps them.

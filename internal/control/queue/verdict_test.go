@@ -62,3 +62,39 @@ func TestAVerdictLapsesInSilenceAndCanStillBeGiven(t *testing.T) {
 	m.check(judge(api.VerdictWaived))
 	expect(api.VerdictWaived, Done, Queued)
 }
+
+func TestAPassWaitsForTheJudgesOfOtherSessionsWithTheKey(t *testing.T) {
+	for _, second := range []string{api.VerdictPassed, api.VerdictRefused, "silent"} {
+		m := newMember(t)
+		info := newInfo("ada", 1)
+		info.Spec.NeedsVerdict = true
+		task := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).ID
+		say := func(judge uint64, state, reason, want string) *api.Verdict {
+			t.Helper()
+			m.check(m.do(&Command{Kind: &Command_Judge{&api.Verdict{Task: task, Judge: judge, State: state, Reason: reason}}}).Err)
+			m.restart()
+			p, err := ReadProgress(m.db, task)
+			m.check(err)
+			s, err := Status(m.db, task, p)
+			if m.check(err); s.GetVerdict().GetState() != want {
+				t.Fatalf("%s: after judge %d says %s, the verdict is not %s: %v", second, judge, state, want, s.GetVerdict())
+			}
+			return s.GetVerdict()
+		}
+		say(1, api.VerdictPending, "", api.VerdictPending)
+		say(2, api.VerdictPending, "", api.VerdictPending)
+		m.now = m.now.Add(time.Hour) // nobody is silent while the jobs run
+		id := &api.AttemptID{Task: task, Attempt: 1}
+		m.do(batchCommand(0, bindOp(id, 1), &Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 1)}}))
+		say(1, api.VerdictPassed, "a doubt", api.VerdictDue)
+		m.now = m.now.Add(JudgeSilence)
+		say(2, api.VerdictLapsed, "no inputs", api.VerdictLapsed)
+		m.now = m.now.Add(JudgeSilence)
+		say(1, api.VerdictPassed, "a doubt", api.VerdictLapsed)
+		if m.now = m.now.Add(time.Second); second == "silent" {
+			say(1, api.VerdictPassed, "", api.VerdictPassed)
+		} else if v := say(2, second, "", second); v.Allows() && v.GetReason() != "a doubt" {
+			t.Error("the first judge's doubt is lost:", v)
+		}
+	}
+}

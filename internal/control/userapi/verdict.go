@@ -18,20 +18,29 @@ const maxVerdicts = 200
 
 // Judge implements api.TasksHandler.
 func (svc *Service) Judge(ctx context.Context, v *api.Verdict) (*api.TaskStatus, error) {
-	if !slices.Contains([]string{api.VerdictDue, api.VerdictLapsed, api.VerdictPassed, api.VerdictRefused, api.VerdictWaived}, v.GetState()) {
-		return nil, invalid("%.40q is not a verdict: use due, lapsed, passed, refused or waived", v.GetState())
+	if !slices.Contains([]string{api.VerdictPending, api.VerdictDue, api.VerdictLapsed, api.VerdictPassed, api.VerdictRefused, api.VerdictWaived}, v.GetState()) {
+		return nil, invalid("%.40q is not a verdict: use pending, due, lapsed, passed, refused or waived", v.GetState())
 	}
 	if longest := 64 << 10; len(v.GetReason()) > longest {
 		return nil, invalid("a verdict's reason has at most %d bytes", longest)
 	}
 	read := func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, v.GetTask()) }
-	s, err := frontend.Read(ctx, svc.front, read)
+	var needsOne bool
+	s, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.TaskStatus, error) {
+		s, err := read(r)
+		if err != nil {
+			return nil, err
+		}
+		p, err := queue.ReadProgress(r, v.GetTask())
+		needsOne = p.GetVerdict() != nil
+		return s, err
+	})
 	switch {
 	case err != nil:
 		return nil, err
 	case !frontend.MayControl(auth.Caller(ctx), s.GetUser()):
 		return nil, record.Refuse(record.ErrDenied, "task %d is another user's", v.GetTask())
-	case s.GetVerdict() == nil: // so that none is logged before every member knows the command
+	case !needsOne: // so that none is logged before every member knows the command
 		return nil, record.Refuse(record.ErrTooEarly, "task %d needs no verdict", v.GetTask())
 	}
 	if _, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Judge{Judge: v}}); err != nil {

@@ -16,6 +16,7 @@ silence.
 """
 
 import copy
+import fnmatch
 import functools
 import importlib
 import math
@@ -28,8 +29,8 @@ import sys
 import tempfile
 import time
 import zlib
-from collections.abc import Callable, Container, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from contextlib import nullcontext, suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -37,7 +38,7 @@ from typing import Any, NamedTuple
 from tess import comparing, forks, generators, ledger, loading, parcel, places, rereading, results, sending, witness
 from tess.command import Error, UsageError, program
 from tess.comparing import Flat, Probes
-from tess.sentfiles import SentFiles
+from tess.sentfiles import SentFiles, lay_over
 from tess.witness import Evidence, Watcher, Witness
 
 SECONDS = 2.0  # within which further witnesses are repeated by default
@@ -156,8 +157,11 @@ class Caller:
     def __init__(self, sent: sending.Sent, env: Mapping[str, str], has_with: bool = False) -> None:
         self._has_with, self._send, self._env = has_with, sent.plan.layout.sent, env
         self.variables, self.classes, self._own = sent.variables, sent.classes, {*sent.plan.sources, "__main__"}
-        self._working, self._names = os.getcwd(), set(os.listdir())
+        self._working, self._inode = os.getcwd(), os.stat(".").st_ino
+        self._names = set(os.listdir())
+        self._reachable = set(filter(os.path.exists, self._names))  # which leaves out broken links
         self._sources = [one.file for one in sent.plan.sources.values() if one.file]
+        self.number, self.doubt = 0, ""  # of its judge: see api.Verdict
         self._consent = mmap.mmap(-1, 8)  # which all its forks share
 
     def consent(self, retries: int) -> None:
@@ -192,8 +196,22 @@ class Caller:
         return not is_resent and os.path.relpath(path, self._working).split("/")[0] not in (*self._names, ".", "..")
 
     def unseen(self, lacks: set[ledger.Lack], is_resent: bool = False) -> list[str]:
-        """Return the paths that the jobs lacked, but for those that have come into the working folder since."""
-        return [path for path in ledger.unseen(lacks) if not self._has_come_since(path, is_resent)]
+        """Return the paths that the jobs lacked, by the working folder as it was at the call."""
+        here = [path for path in ledger.unseen(lacks) if not self._has_come_since(path, is_resent)]
+        return here + sorted(self._gone_since(lacks) if not is_resent else ())
+
+    def _gone_since(self, lacks: set[ledger.Lack]) -> Iterator[str]:
+        """Yield what the working folder had at the call and has lost, if a job has looked for it, or into it."""
+        paths = (os.path.join(self._working, name) for name in self._reachable)
+        for path in (
+            path for path in paths if not os.path.lexists(path) and not ledger.is_cache(path[len(self._working) :])
+        ):
+            for pattern, found, inode in lacks:
+                top = "/".join(pattern.split("/")[: path.count("/") + 1])
+                was_seen = inode == self._inode or any(places.is_within(one, [path]) for one in found)
+                is_module = pattern.endswith("/__init__.py")  # of a namesake, which an import looks for in vain
+                if fnmatch.fnmatchcase(path, top) and not was_seen and not is_module:
+                    yield path
 
     def compare(
         self, task: int, jobs: Mapping[int, Mapping[str, Any]], evidence: Evidence, is_resent: bool = False
@@ -206,7 +224,10 @@ class Caller:
         later = [path for path in ledger.unseen(evidence.lacks) if self._has_come_since(path, is_resent)]
         self._changed = [*self._files.changed(is_resent), *later]
         try:
-            with rereading.serving(task, self._has_with) as self._inputs:
+            with (
+                rereading.serving(task, self._has_with) as self._inputs,
+                rereading.sent(task, witnesses[0].job) if is_resent else nullcontext() as self._resent,
+            ):
                 chosen = [self._inputs.locate(one, jobs[one.job], self._work) for one in (*needed, *further)]
                 lacked = self.unseen(evidence.import_lacks, is_resent)
                 try:
@@ -255,12 +276,14 @@ class Caller:
 
     def _apart(self, work: Callable[[], Any]) -> Any:
         def as_in_a_job() -> Any:
-            cut_off = forks.shield(self._inputs.port)
+            cut_off = forks.shield(self._inputs.port, self._working)
             self._files.put_back(self._changed)
             os.environ.update({name: text for name, text in self._env.items() if not _STARTING.fullmatch(name)})
             for path, name in self._send.items():
                 with suppress(OSError):
                     os.symlink(path, name)
+            if self._resent:
+                lay_over(self._resent, self._send)
             if self._work.setup and not self._work.reading:  # a map's has run in the session
                 self._work.setup()
             cut_off()

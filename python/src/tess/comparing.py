@@ -66,7 +66,7 @@ def _leaves(value: Any, way: str, outer: tuple[int, ...]) -> Iterator[tuple[str,
             yield way, array
         else:
             parts = dict(enumerate(value))
-    elif np.ma.isMaskedArray(value) or type(value).__module__.startswith("awkward"):
+    elif np.ma.isMaskedArray(value) or (type(value).__module__.startswith("awkward") and hasattr(value, "tolist")):
         yield from _leaves(value.tolist(), way, outer)
     elif issubclass(type(value), getattr(sys.modules.get("boost_histogram"), "Histogram", ())):
         names = [list(map(str, axis)) if not axis.traits.ordered else None for axis in value.axes]

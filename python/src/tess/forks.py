@@ -218,14 +218,16 @@ def _cut_off(port: int, relay: Connection | None) -> None:
             way.detach()  # so that it stays open
 
 
-def shield(port: int = 0) -> Callable[[], None]:
+def shield(port: int = 0, working: str = "") -> Callable[[], None]:
     """Keep this process's writes from the machine's files. The usual ones go to memory.
 
-    Return what keeps it from the network too, but for one port on loopback.
+    Return what keeps it from the network too, but for one port on loopback. A `working` folder that has been
+    removed is made anew, for this process alone.
     """
-    working = os.getcwd()
+    working = working or os.getcwd()
+    nearest = next(filter(os.path.isdir, [working, *map(str, Path(working).parents)]))
     relay = _start(lambda parent: _pass_on(port, socket.socket(fileno=parent.fileno())))[1] if port else None
-    folders = {os.path.realpath(f) for f in (working, os.path.expanduser("~"), tempfile.gettempdir(), "/tmp")}
+    folders = {os.path.realpath(f) for f in (nearest, os.path.expanduser("~"), tempfile.gettempdir(), "/tmp")}
     try:
         unshare()
         call("syscall", _MOUNT_SETATTR, -1, "/", _AT_RECURSIVE, _READ_ONLY, ctypes.sizeof(_READ_ONLY))
@@ -236,6 +238,7 @@ def shield(port: int = 0) -> Callable[[], None]:
         with suppress(OSError):  # it has mounts in it
             upper, work = (tempfile.mkdtemp(dir="/dev/shm") for _ in range(2))
             mount("tess", folder, 0, "overlay", f"userxattr,lowerdir=/dev/fd/{real},upperdir={upper},workdir={work}")
+    os.makedirs(working, exist_ok=True)
     os.chdir(working)
     if not os.access(tempfile.gettempdir(), os.W_OK):
         tempfile.tempdir = os.environ["TMPDIR"] = "/dev/shm"

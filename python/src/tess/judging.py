@@ -14,16 +14,24 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from tess import checking, forks, loading, results, schemas, skims
+from tess import checking, forks, loading, results, schemas, skims, spares
 from tess.command import Error, Unavailable, run
-from tess.task import result_names
+from tess.task import Task, result_names
 from tess.witness import Evidence
 
 _BEAT = 20  # seconds between two signs of life; see queue.JudgeSilence
 _LONGEST_PAUSE = 15
 # Once the session has gone, it stays for so many seconds for a retry, and for a grid or a task that does not go on.
 _FOR_RETRY, _FOR_GRID = 3600, 24 * 3600
+_FOR_OTHERS = 2  # seconds between two offers of a pass
 _TRIES = 3  # at reading the inputs
+
+
+def enrol(caller: checking.Caller, task: int) -> None:
+    """Keep the judge of another session with the same key from passing a task before this one's has."""
+    if (status := Task(task).status())["state"] != "done" or status["failed"]:
+        caller.number = 1 + int.from_bytes(os.urandom(7))
+        run("judge", "--verdict=pending", f"--judge={caller.number}", str(task))
 
 
 def attend(caller: checking.Caller, task: int, session: int) -> None:
@@ -35,27 +43,23 @@ def attend(caller: checking.Caller, task: int, session: int) -> None:
             if (submitted := submitted or status["submitted_ms"]) != status["submitted_ms"]:
                 return  # a new grid has given out the number again
             if status.get("verdict", {}).get("state") in ("due", "lapsed"):
-                revive(status)
-                status = _give(task, status["verdict"]["retries"], caller)
+                spares.mark(False)
+                status = _give(task, status["verdict"]["retries"], status["verdict"]["state"], caller)
             is_judged = status.get("verdict", {}).get("state") in ("passed", "refused", "waived")
-            if status["state"] == "cancelled" or ((is_judged or status["state"] == "done") and not status["failed"]):
+            may_be_retried = status["failed"] or status["cancelled"] or status["state"] == "cancelled"
+            if (is_judged or status["state"] == "done") and not may_be_retried:
                 return
             if status["state"] in ("queued", "running"):
                 active = time.monotonic()
-            patience = _FOR_RETRY if status["failed"] else _FOR_GRID
+            has_ended = status["state"] in ("done", "failed", "cancelled")
+            spares.mark(has_ended and (is_judged or not status.get("verdict")))
+            patience = _FOR_RETRY if may_be_retried else _FOR_GRID
         except Error as error:
             if not isinstance(error, Unavailable) and "tess login" not in str(error):
                 return  # the task or the grid has been removed
-        if (idle := time.monotonic() - active) > patience and not _exists(session):
+        if ((idle := time.monotonic() - active) > patience and not _exists(session)) or spares.must_give_way():
             return
         time.sleep(min(idle / 4, _LONGEST_PAUSE))
-
-
-def revive(status: dict[str, Any]) -> None:
-    """Say that a verdict which has lapsed has a judge again, so that those who wait for it go on waiting."""
-    if (verdict := status.get("verdict", {})).get("state") == "lapsed":
-        with suppress(Error):  # it may have been retried meanwhile
-            run("judge", "--verdict=due", f"--retries={verdict['retries']}", str(status["task"]))
 
 
 def _exists(process: int) -> bool:
@@ -65,16 +69,22 @@ def _exists(process: int) -> bool:
     return False
 
 
-def _give(task: int, retries: int, caller: checking.Caller) -> Any:
+def _give(task: int, retries: int, was: str, caller: checking.Caller) -> Any:
     """Return the task's status afterwards."""
 
     def tell(verdict: str, reason: str = "") -> str:
         text = reason[:8000].replace("\0", "").encode(errors="replace").decode()
         try:
-            return run("judge", f"--verdict={verdict}", f"--reason={text}", f"--retries={retries}", str(task))
+            said = f"--verdict={verdict}", f"--reason={text}", f"--retries={retries}", f"--judge={caller.number}"
+            return run("judge", *said, str(task))
         except Error:  # it may have been retried meanwhile
             return run("status", "--json", str(task))
 
+    if caller.has_consented(retries):  # so the grid waits for the judge of another session with the same key
+        time.sleep(_FOR_OTHERS)
+        return json.loads(tell("passed", caller.doubt))
+    if was == "lapsed":
+        tell("due")
     with forks.every(_BEAT, lambda: tell("due")):
         found = _finding(task, caller, _TRIES)
     if found.is_unread:  # which says nothing of the outputs, so it is tried again
@@ -82,6 +92,7 @@ def _give(task: int, retries: int, caller: checking.Caller) -> Any:
     if refusal := _refusal(found):
         return json.loads(tell("refused", refusal))
     caller.consent(retries)
+    caller.doubt = found.doubt
     return json.loads(tell("passed", found.doubt))
 
 
@@ -123,6 +134,11 @@ def _files_of(task: int) -> object:
     """Return what stands for the content of the files of a task or a retry itself, whatever became of its jobs."""
     manifest = json.loads(run("show", "--json", "--limit=1", str(task)))["spec"]["bundle"]["manifest"]
     return manifest.get("note") or manifest["members"][0]["hash"]
+
+
+def has_new_files(status: dict[str, Any]) -> bool:
+    """Tell a task of which a retry has sent other files."""
+    return any(_files_of(retry) != _files_of(status["task"]) for retry in status.get("retries") or ())
 
 
 def _find(task: int, caller: checking.Caller, tries: int) -> checking.Verdict:

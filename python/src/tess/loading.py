@@ -41,17 +41,17 @@ _MAKERS = {
     r"awkward\._pickle": r"unpickle_\w+",
     r"pandas(\.arrays|\.core(\.\w+)+|\._libs(\.\w+)+)?": (
         r"DataFrame|Series|\w*Index|\w+Dtype|\w+Array|Categorical|\w*BlockManager|_\w*unpickle\w*|_new_\w+|Timestamp|"
-        "Timedelta|Period|Interval|Nano|Micro|Milli|Second|Minute|Hour|Day|Week|MonthBegin|MonthEnd"
+        "Timedelta|Period|Interval|Nano|Micro|Milli|Second|Minute|Hour|(Business)?Day|Week|(Month|Quarter|Year)(Begin|End)"
     ),
     r"pyarrow\.lib": (
         r"_restore_array|_reconstruct_\w+|py_buffer|type_for_alias|chunked_array|schema|field|\w*list_|large_list|"
-        r"struct|map_|dictionary|timestamp|duration|binary|decimal\d+"
+        r"struct|map_|dictionary|timestamp|duration|binary|decimal\d+|scalar"
     ),
     "zoneinfo|pytz": "ZoneInfo|_p|_UTC",
     r"coffea\.processor\.accumulator": r"\w+_accumulator",
     r"sklearn\.tree\._tree": "Tree",
     r"ROOT\.libROOTPythonizations\w*|libROOTPythonizations\w*": "_CPPInstance__expand__",
-    r"tess\.reducers": "_instance|_set_up_instance|_container",
+    r"tess\.reducers": "_instance|_set_up_instance|_container|_awkward_type",
 }
 # The modules whose classes a pickle may fill with a state, but not call.
 _STATES = re.compile(

@@ -16,7 +16,7 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
-from tess import checking, chunk, forks, joins, judging, ledger, parcel, skims
+from tess import checking, chunk, forks, joins, judges, judging, ledger, parcel, skims
 from tess.command import Error, Refusal, Unavailable, Unchecked, UsageError, run
 from tess.parcel import RESULT
 from tess.partial import ADDS, Gleanings
@@ -231,7 +231,9 @@ class MapTask(Task, Generic[T]):
         if not check or (self.last_id == self.id and self.status().get("verdict")):
             return results
         caller = _callers.get(self.id)
-        unseen = caller.unseen(evidence.lacks) if caller else ledger.unseen(evidence.lacks)
+        unseen = list(ledger.unseen(evidence.lacks))
+        if caller and (self.status().get("verdict") or not (unseen and judging.has_new_files(self.status()))):
+            unseen = caller.unseen(evidence.lacks)
         wrong = checking.lacking(evidence, unseen, caller.variables if caller else {}) or min(
             evidence.faults, default=""
         )
@@ -240,6 +242,13 @@ class MapTask(Task, Generic[T]):
         if gaps := "; ".join(sorted(evidence.gaps - {""})):
             warnings.warn(f"the result of task {self.id} is unchecked: {gaps}", Unchecked, stacklevel=3)
         return results
+
+
+def _attend(caller: checking.Caller, task: int, session: int) -> None:
+    try:
+        judging.attend(caller, task, session)
+    finally:
+        os._exit(0)  # though the session has yet to close its connection
 
 
 def _hear_objector(task: int) -> None:
@@ -409,8 +418,11 @@ def map(
     _objectors.pop(task.id, None)  # of a namesake on another grid
     if is_checked:
         try:
-            with caller.leave_fork(work, members, check, functools.partial(judging.attend, caller)) as judge:
-                judge.send((task.id, os.getpid()))
+            if "key" in options:
+                judging.enrol(caller, task.id)
+            judge = caller.leave_fork(work, members, check, functools.partial(_attend, caller))
+            judge.send((task.id, os.getpid()))
+            judges.note(task.id, judge)
             if "key" in options:
                 objector = functools.partial(judging.objection, caller)
                 _objectors[task.id] = caller.leave_fork(work, members, check, objector)
@@ -422,8 +434,8 @@ def map(
     _classes[task.id], _callers[task.id], _gleanings[task.id] = sent.classes, caller, Gleanings(task.id, record, reduce)
     with suppress(Error):  # the map is submitted, whatever has become of the grid
         _submitted[task.id] = (status := task.status())["submitted_ms"]
-        if is_checked:  # with key=, the task may be one whose judge has gone
-            judging.revive(status)
+        if status.get("verdict", {}).get("state") == "lapsed":  # with key=, the task may be one whose judge has gone
+            judges.revive(task.id)
     if is_checked:
         with suppress(Unavailable):  # a later task would take an earlier call's outputs at once
             _hear_objector(task.id)

@@ -97,6 +97,17 @@ def container(value: Any) -> Any:
     return _container, (name, [(item.first, item.second) if outer[1] == "map" else item for item in value])
 
 
+def _awkward_type(storage: object, serialized: bytes) -> object:
+    kind = importlib.import_module("awkward._connect.pyarrow").AwkwardArrowType
+    return kind.__arrow_ext_deserialize__(storage, serialized)
+
+
+def arrow_type(value: Any) -> Any:
+    """Name the maker of awkward's types for Arrow, which would be pickled as code."""
+    is_one = type(value).__name__ == "AwkwardArrowType" and type(value).__module__.startswith("awkward.")
+    return (_awkward_type, (value.storage_type, value.__arrow_ext_serialize__())) if is_one else None
+
+
 def native(value: Any) -> Any:
     """Name a C library, its functions, and the types that ctypes derives for their prototypes."""
     kind = type(value)

@@ -4,6 +4,7 @@ import http.client
 import json
 import shutil
 import subprocess
+import tarfile
 import tempfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -83,6 +84,18 @@ def serving(task: int, has_with: bool) -> Iterator[Inputs]:
             subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=STDOUT, text=True) as server,
         ):
             yield Inputs(task, server, folder)
+
+
+@contextmanager
+def sent(task: int, job: int) -> Iterator[Path]:
+    """Yield a folder with the files that a job was sent."""
+    with tempfile.TemporaryDirectory() as folder:
+        if (fetched := Path(run("get-sent", "--", f"{task}.{job}", folder).rstrip("\n"))).is_file():
+            with tarfile.open(fetched) as archive:
+                archive.extractall(
+                    fetched := Path(folder, "files"), (one for one in archive if one.isfile()), filter="data"
+                )
+        yield fetched
 
 
 def given(work: parcel.Work, seen: Witness) -> parcel.Given:

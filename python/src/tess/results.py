@@ -29,7 +29,7 @@ class Writer(cloudpickle.Pickler):  # type: ignore[misc]
         kind: Any = type(value)
         if issubclass(kind, joins.Declared):
             raise Refusal(f"tess.{kind.__name__} must be the answer, or a value in its dictionaries")
-        if reduced := reducers.container(value):
+        if reduced := reducers.container(value) or reducers.arrow_type(value):
             return reduced
         if instead := kept.damage_by_root(value):
             raise pickle.PicklingError(f"ROOT would not bring all of a {kind.__cpp_name__} home: return {instead}")

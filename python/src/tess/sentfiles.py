@@ -1,12 +1,13 @@
 """Shows the hidden copy of a session the files as they were sent, since a script may go on to edit them."""
 
+import filecmp
 import os
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from tess import places
+from tess import parcel, places
 
 _MOST_KEPT = 32 << 20  # bytes in all, of the smallest files
 
@@ -47,8 +48,24 @@ class SentFiles:
                     os.remove(path)
                 elif path in self._kept:
                     (copy := Path(tempfile.mkdtemp(), "copy")).write_bytes(self._kept[path])
-                    if not os.path.exists(path):
-                        Path(path).parent.mkdir(parents=True, exist_ok=True)
-                        Path(path).touch()
+                    _make_room(path)
                     copy.chmod(os.stat(path).st_mode)
                     places.mount(str(copy), path)
+
+
+def _make_room(path: str) -> None:
+    if not os.path.exists(path):
+        Path(path).parent.mkdir(parents=True, exist_ok=True)
+        Path(path).touch()
+
+
+def lay_over(folder: Path, sent: Mapping[str, str]) -> None:
+    """Show the files that a retry's jobs had, wherever those saw them. It too is for a process behind forks.shield."""
+    for file in (Path(inner, name) for inner, _, names in os.walk(folder) for name in names):
+        top, *rest = file.relative_to(folder).parts
+        for path in (os.path.join(at, *rest) for at in (top, *(path for path, name in sent.items() if name == top))):
+            with suppress(OSError):  # a difference is then refused
+                is_same = os.path.exists(path) and filecmp.cmp(file, path, shallow=False)
+                if not (is_same or file.is_symlink() or top == parcel.NAME):
+                    _make_room(path)
+                    places.mount(str(file), path)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
+from tess import judges
 from tess.command import Error, Unavailable, UsageError, run
 from tess.progress import Line
 
@@ -110,6 +111,9 @@ class Task:
                 raise TimeoutError(f"task {self.id} carries on: {error}") from None
             raise
         except Error as error:
+            if judges.belie(str(error)):
+                left = None if timeout is None else start + timeout - time.monotonic()
+                return Task._wait(self, left, progress, warn)
             if self.status()["state"] in ("failed", "cancelled", "held"):
                 raise self._explain(str(error)) from None
             raise
