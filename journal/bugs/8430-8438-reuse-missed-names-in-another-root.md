@@ -14,7 +14,9 @@
 and tells each place by its own name for the same path in the same file system (`trace/mounts.go`). So links in images, binds, and names that are only tested or missed are all noted as for any job, and such jobs are reused while the site is the same.
 What cannot be translated is not reused: an overlay with a layer in or above a site's folder, and a `chroot`. The tracer reads no link in a program's own file systems once that has opened `/dev/fuse`, since it could wait for ever.
 
-**Tests.** `job.TestWhatWasReadThroughAProgramsOwnMountIsNoted`, in which eight of ten cases failed before, and `TestImagesWithRealApptainer`.
+A process that was killed while the tracer followed its lookup made all names unknown, and with a starter those of its later forks too. Such a lookup now counts for nothing.
+
+**Tests.** `job.TestWhatWasReadThroughAProgramsOwnMountIsNoted`, in which eight of the first ten cases failed before, and `TestImagesWithRealApptainer`.
 
 **Cost.** The first lookup after each mount reads two `mountinfo` files, and each lookup of such a program reads two more links in `/proc`.
 

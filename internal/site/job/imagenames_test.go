@@ -87,6 +87,7 @@ func TestWhatWasReadThroughAProgramsOwnMountIsNoted(t *testing.T) {
 		"a folder":         {tmpfs + "cd m/way; cat calib", relink}, // bug 8571
 		"a test":           {tmpfs + "[ -e m/way/calib ] && echo there", "rm v1/calib"},
 		"two mounts":       {"mkdir n; mount --bind $1 n; mount --bind n/v1 m; umount n; cat m/calib", "echo 3 >v1/calib"},
+		"killed children":  {"for i in $(seq 60); do (while :; do [ -e m/x ] || :; done) & sleep 0.01; kill -9 $!; done; cat $1/v1/calib", "echo 3 >v1/calib"},
 		"an overlay":       {"mount -t overlay none -o lowerdir=$1/v1:$1/v2 m; cat m/calib", ""},
 		"the job's layers": {"mkdir a b; mount -t overlay none -o lowerdir=a:b m; ls m; cat $1/v1/calib", "echo 3 >v1/calib"},
 	} {

@@ -80,6 +80,7 @@ func infoOf(th *thread) (info callInfo, err error) {
 
 // called deals with a thread that is about to make a call, and reports whether it may.
 func (t *tracer) called(th *thread) bool {
+	defer t.attend(th)()
 	th.call, th.name, th.entered = nil, "", time.Time{}
 	th.feed.steady = th.feed.steady && th.finishing != nil
 	switch left := th.remainder; {
@@ -123,6 +124,7 @@ func (t *tracer) called(th *thread) bool {
 }
 
 func (t *tracer) returned(th *thread) {
+	defer t.attend(th)()
 	c := th.call
 	th.call = nil
 	info, err := infoOf(th)

@@ -16,21 +16,22 @@ import (
 // A tracer follows the threads of one run. It belongs to the thread that calls Wait, but for its atomic fields.
 type tracer struct {
 	Options
-	dir     string
-	scope   scope
-	first   int
-	started bool // that has called exec
-	threads map[int]*thread
-	told    [Events]bool
-	refusal error
-	doomed  atomic.Bool
-	ledger  *ledger
-	objects objects
-	places  map[string]*placeState // in the software
-	trees   trees
-	began   time.Time
-	input   *input
-	pages   []byte // of that, as they are checked
+	dir      string
+	scope    scope
+	first    int
+	started  bool // that has called exec
+	threads  map[int]*thread
+	told     [Events]bool
+	refusal  error
+	doomed   atomic.Bool
+	ledger   *ledger
+	objects  objects
+	places   map[string]*placeState // in the software
+	trees    trees
+	attended *thread // whose call is being followed
+	began    time.Time
+	input    *input
+	pages    []byte // of that, as they are checked
 
 	frozen    *Frozen  // while it is being, too
 	backlog   []change // see await
@@ -219,6 +220,7 @@ func (t *tracer) replaced(th *thread) {
 		t.record(found, first)
 	}
 	if t.follows() { // the machine may have an interpreter for any kind of file
+		defer t.attend(th)()
 		program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", th.id))
 		t.opened(t.wayTo(th.id, Way{End: program}))
 	}

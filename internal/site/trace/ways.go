@@ -33,7 +33,19 @@ type Link struct{ At, Target, Rest string }
 // follows reports whether anybody wants the ways of names.
 func (t *tracer) follows() bool { return t.lists() || t.Passed != nil }
 
+// attend says whose ways are passed, until what it returns is called.
+func (t *tracer) attend(th *thread) func() {
+	t.attended = th
+	return func() { t.attended = nil }
+}
+
 func (t *tracer) pass(w Way) {
+	if w.Unknown != "" && t.attended != nil {
+		// One that has been killed at its stop has no memory, files or mounts to look at, and gets nothing by its call.
+		if _, err := infoOf(t.attended); errors.Is(err, unix.ESRCH) {
+			return
+		}
+	}
 	if w.Unknown != "" {
 		t.unlisted(w.Unknown)
 	}
