@@ -13,6 +13,8 @@
 | 8514 | A retry that sent a mended copy from another folder was refused. | The judge read the file at its first path. | It fetches the retry's files with `tess get-sent`, and lays them over its own. |
 | 8516 | `ak.to_arrow_table(...)` was refused. | Its types are pickled as code. | The job names a maker of ours. Arrow's scalars and pandas' usual frequencies are makers too. |
 
+A test on a crowded machine then showed that a sent file which is edited during the comparison refused a sound map. A refusal is now tried again if the edited files are others by its end.
+
 **Other ways for 8370.** The second session could wait for the verdict before it submits a later task, but a script that is run again would then block, and `tess submit` would not wait.
 The latest session could be the only judge, but then the first one's later tasks take what it would refuse.
 

@@ -417,3 +417,12 @@ def test_the_oldest_copies_that_wait_for_a_retry_give_way(tmp_path, monkeypatch,
     (tmp_path / "gain").write_text("1")
     subprocess.run(["tess", "retry", str((task := tasks[0 if most else -1]).id), "--send=gain"], check=True)
     assert task.result() == 3800
+
+
+def test_a_sent_file_may_be_edited_while_the_map_is_compared(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (gain := tmp_path / "gain").write_text("1")
+    monkeypatch.setattr(rereading, "serving", lambda *a, usual=rereading.serving: gain.write_text("22") and usual(*a))
+    assert (
+        tess.map(lambda events: tess.Sum(len(events) * int(np.loadtxt("gain"))), "tree", send="gain").result() == 3800
+    )

@@ -51,6 +51,7 @@ _REMEDY = (
     "setup=, give variables in env=, keep what you change in a global and not in a cache, and sort the sets that you "
     "loop over. If the difference is meant, use check=False"
 )
+_MOST_EDITS = 3
 _HASH_SEEDS = 6  # the first of which is the jobs'
 _M_PERTURB = -6
 _STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
@@ -217,12 +218,22 @@ class Caller:
         self, task: int, jobs: Mapping[int, Mapping[str, Any]], evidence: Evidence, is_resent: bool = False
     ) -> Verdict:
         """`jobs` has those of the witnesses, as a manifest lists them. If a retry gave them new files, so are ours."""
+        for _ in range(_MOST_EDITS):  # a file that the script edits during a comparison is not put back for that one
+            edited = self._files.changed(is_resent)
+            found = self._compare(task, jobs, evidence, is_resent, edited)
+            if not (found.wrong or found.kept or found.unmade) or edited == self._files.changed(is_resent):
+                break
+        return found
+
+    def _compare(
+        self, task: int, jobs: Mapping[int, Mapping[str, Any]], evidence: Evidence, is_resent: bool, edited: list[str]
+    ) -> Verdict:
         if not (witnesses := evidence.witnesses):  # the function was never called
             return Verdict()
         needed = list({id(one): one for one in (witnesses[0], witness.longest(witnesses))}.values())
         further = [one for one in witnesses if one not in needed and one.seconds <= self._seconds]
         later = [path for path in ledger.unseen(evidence.lacks) if self._has_come_since(path, is_resent)]
-        self._changed = [*self._files.changed(is_resent), *later]
+        self._changed = [*edited, *later]
         try:
             with (
                 rereading.serving(task, self._has_with) as self._inputs,
