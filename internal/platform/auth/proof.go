@@ -26,6 +26,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 	"strconv"
 	"sync"
@@ -118,9 +119,9 @@ func parent(a, b []byte) digest {
 
 // prove signs some leaves together.
 func (s *signer) prove(level []digest) []*api.Proof {
-	proofs := make([]*api.Proof, len(level))
+	proofs, longestPath := make([]*api.Proof, len(level)), bits.Len(uint(len(level)-1))*sha256.Size
 	for i := range proofs {
-		proofs[i] = &api.Proof{KeyId: s.control.Id}
+		proofs[i] = &api.Proof{KeyId: s.control.Id, Path: make([]byte, 0, longestPath)}
 	}
 	for depth := 0; len(level) > 1; depth++ {
 		for i, p := range proofs {
