@@ -1,0 +1,65 @@
+# What a commit costs the leader (6011)
+
+## The problem
+
+With a million pilots, release 0.9 committed 13,600 jobs a second, and 0.8.0 18,900. The aim is 25,000. We had put the loss down to [the stricter rule for the log](log-rule.md). **The aim is still missed.**
+
+## What the profiles showed
+
+`TESS_PROFILE=1 tessbench control --regions 3 --relays 1 --connections 300`, with 60,000 to 250,000 pilots. The machine was shared, at a load of 50 to 200 on 32 cores, so rates say little, and even processor time varied by a third.
+The log's rule adds a round trip to each answer, but sealing and sending entries is a small part of the work. The leader did more for each commit, mostly for the proofs that tokens have had since 0.9.
+
+| For each commit, with 150,000 pilots | 0.8.0, in a quieter minute | After 0.9 |
+|---|---|---|
+| The one loop | 27 µs | 47 and 52 µs |
+| Applying commands, which is serial too | 21 µs | 24 and 28 µs |
+| Building its binding | 36 µs | 101 µs, of which 37 to sign it |
+| Hearing pilots' requests | 15 µs | 43 µs |
+| Garbage | 26 kB | 38 and 45 kB |
+
+Applying has hardly changed between the two, so about a fifth of each other rise is the machine's.
+
+## The roofline
+
+The loop is the bound: 25,000 commits a second leave it 40 µs for each, less what it spends whatever the rate. A million pilots renew 57,000 times a second, and those, the leases and the planner's sweep take about two fifths of it, by scaling these profiles.
+So a commit may take about 24 µs, and takes 35 to 45 on this busy machine. No function has a tenth of that by itself.
+
+| Part of the loop, with 250,000 pilots | Share |
+|---|---|
+| Reconciling pilots: reports, answers and renewals | 40% |
+| Matching, and reading the window | 29% |
+| Following the log | 9% |
+| Proposing bindings | 8% |
+| Hearing requests; sweeps | 4%; 5% |
+| Across all those: look-ups in large maps, which wait for memory; allocating | 20%; 9% |
+
+## What was changed
+
+Shares are of the profiles before the change. Only signing was measured by itself afterwards.
+
+| Change | Alone |
+|---|---|
+| The bindings of one pull share signatures, 32 tokens to each. | Signing fell from 28 to 3 µs a commit. |
+| A receipt is parsed twice and not four times, a store's sealing key is kept, and tokens are made in one buffer. | About a fifth of the garbage |
+| Sessions are compared by their encodings, and their text is made without `fmt`. | 3% of the leader's time |
+| The catalogue's version floor is read once for a batch of bindings. | 2% |
+| A pull waits for the stores while its bindings are built. It first takes all that it will read of the log, so the rule is kept. | Up to one round trip to the stores; not measured |
+| Users' largest outputs are sought only when room is short. That walked every open task twice a second, under the queue's lock. | 2.4% of the loop |
+| A machine's life is looked up only for jobs that use it. | 2.6% of the loop |
+| Two names are no longer formatted for each report. | 2.4% of the loop |
+| A task's running time is summed in a field, and not in a map. | 1% of the loop |
+
+Shared signatures make each token about 130 bytes longer, by the length of its path. So they are used only while a relay has room for 4 kB for each answer, and a thin link with a backlog gets what it did before.
+
+The builds before and after ran at the same time with 60,000 pilots, so that both met the same noise, once. The leader's time for a commit fell from 352 to 274 µs, and the loop's from 48 to 45. They made 6,300 and 7,100 commits a second.
+
+## What was not done
+
+| Idea | Why not |
+|---|---|
+| Let renewals wait while reports do | In a measurement of ten seconds that only moves their work past its end. Over longer it makes the planner's figures stale. |
+| Tables that can be prefetched, in place of Go's maps | Perhaps 8% of the loop, for a hash table of our own. |
+| A faster fit of run times | Fitting is 4 to 10% of the loop, but only a third of that is in a loop that could be made quicker with the same results. |
+| More garbage between collections | The aim for memory is only just met. |
+
+What would reach the aim is to take renewals out of the loop, or to give the scheduler a goroutine of its own: it has about half of the loop's time. Both are redesigns. A night needs 70 commits a second.
