@@ -17,7 +17,7 @@ The log's rule adds a round trip to each answer, but sealing and sending entries
 | Hearing pilots' requests | 15 µs | 43 µs |
 | Garbage | 26 kB | 38 and 45 kB |
 
-Applying has hardly changed between the two, so about a fifth of each other rise is the machine's.
+If applying has not changed between the two, the machine was about a quarter slower for the second column.
 
 ## The roofline
 
