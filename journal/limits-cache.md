@@ -16,12 +16,14 @@ The cache and the origin shared four cores, and the machine's load was 50 to 160
 | 16,000 pilots (0.8), 125 MB/s | Reaches 20,000 open files. 92 reads of 64,000 have not ended after 60 s. 2.8 GB, 90 s of CPU | All end in 55 s. 17,500 open files, 1.1 GB, 60 s of CPU |
 | 8,000 pilots on 2,000 open files, as 80,000 are on 20,000 | **Collapse:** 31,012 reads of 32,000 have not ended after 60 s, and no probe is answered | All end in 34 s |
 | 16,000 pilots on 4,000 open files, and the cache killed at the peak | | 693 reads of 32,000 have not ended after 90 s, and none has failed |
+| 9,000 pilots on 2,250 open files, and the cache killed at the peak, when the machine's load had fallen to 40 | | All end in 11 s |
 | 8,000 pilots, and the cache killed at the peak | Ends in 30 s | |
 | 8,000 pilots on 20,000 files of 4 KiB | Ends in 19 s, with 14,400 open files | |
 | 8,000 pilots behind 2 MB/s | Ends in 34.5 s, where the link needs about 33 | |
 | 6,000 pilots, and a cache of a fifth of the data | **Collapse:** 15,015 reads of 24,000 have not ended after 60 s. 98 s of CPU | All end in 9 s. 20 s of CPU |
 
-No read gave a wrong byte or an error. After each load a new cold read took under 0.1 s, except after the two collapses, when it took 2.4 and 7.2 s.
+A second run with 16,000 pilots and a kill is left out: the driver ran out of its own open files, and could not start the cache again.
+In the others, no read gave a wrong byte or an error. After each load a new cold read took under 0.1 s, except after the two collapses, when it took 2.4 and 7.2 s.
 
 ## What gave way
 

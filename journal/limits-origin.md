@@ -9,8 +9,9 @@ The brief has 40 sites. With 8 regions of 4 caches that is 32 callers, each of w
 | One region on 20,000 unhashed files of 4 KiB | 0.34 GB, 313 open files, 80 threads, and 19.5 s of CPU, which is 1.2 ms for each file that was read |
 | 16 regions (half of the brief's callers) with 8,000 pilots on 4,000 unhashed files, and the origin killed at the peak | All reads end. Before: 0.61 GB and 1,464 open files. After: 0.25 GB and 559, in a run that was slower for want of cores |
 | The same with no kill, and a limit of 1,024 open files | All reads end, with at most 346 open |
+| 64 regions (twice the brief's callers) with 6,400 pilots on 2,000 unhashed files, and the origin killed at the peak | All reads end in 6 s. 0.34 GB, 1,569 open files, 65 threads and 11 s of CPU |
 
-Load alone did not break an origin in these runs, which do not reach four times the brief's callers. No byte was wrong, and a cold read afterwards took under 0.1 s.
+Load alone did not break an origin in these runs, which reach twice the brief's callers, and not its rate of bytes. No byte was wrong, and a cold read afterwards took under 0.1 s.
 Each request that waited for its file held a buffer of 280 kB. It now takes one with its first block.
 
 ## What does break it

@@ -86,6 +86,8 @@ func TestAJammedFileHasAtMostOneWindowOut(t *testing.T) {
 		}
 		close(well)
 		time.Sleep(time.Hour)
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		if asked.Load() != runs || len(l.jams) > 0 || l.inFlight()+l.staging.queued != 0 {
 			t.Errorf("%d runs were asked for, and %+v is left", asked.Load(), l.staging)
 		}
