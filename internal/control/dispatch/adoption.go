@@ -28,8 +28,8 @@ func (r returns) weigh(j *queue.Job, handout *api.Report) (behind, known bool) {
 			own = math.Inf(-1)
 		}
 	}
-	if len(j.History.GetPieces()) > 0 {
-		return !finished, true
+	if len(j.History.GetPieces()) > 0 { // an upload may be of a failure's logs, and the pieces' work would go
+		return !queue.Finished(handout.GetOutcome()), true
 	}
 	saved, known := j.History.GetSavedS(), r.adopting[attemptID(handout.GetId()).JobID] == 0
 	for _, run := range j.Earlier {

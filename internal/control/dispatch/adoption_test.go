@@ -125,3 +125,22 @@ func TestAnOutputThatWaitsForTheStoresIsGivenUpOnlyForASiteThatCommits(t *testin
 		t.Errorf("the job is %s: %v", j.State, j.History)
 	}
 }
+
+// Bug 7407. An upload may be of a failure's logs.
+func TestOnlyAHandoutThatHasSucceededDisplacesPieces(t *testing.T) {
+	g := start(t, nil)
+	task, p := g.submitProgram(&api.Program{Command: []string{"true"}, Slices: 40}, "ada", 1<<40), g.pilot("p")
+	uploading := holding(g.handOut(task))
+	uploading.Held[0].Phase = api.Held_PHASE_UPLOADING
+	piece := &queue.Run{Incarnation: 98, Attempt: &api.Attempt{Id: &api.AttemptID{Task: task, Attempt: 1}, Pilot: "other", Site: "s0", Region: "r0", EndStep: 5, Steps: 40}}
+	g.command(&queue.Command{Kind: &queue.Command_Batch{Batch: &queue.Batch{Ops: []*queue.Op{{Bind: piece}}}}})
+	p.until("it has a verdict", uploading, func(*api.SyncResponse) bool { return len(g.job(task).Earlier) == 2 })
+	if len(g.job(task).History.GetPieces()) == 0 {
+		t.Fatal("the pieces were dropped for an upload")
+	}
+	parked := handoutOf(task, 77, api.Outcome_OUTCOME_SUCCEEDED, 0)
+	parked.Parked = &api.Parked{}
+	if v := g.returnFrom("r0", parked)[0]; v != api.ReturnResponse_VERDICT_CARRY {
+		t.Errorf("the verdict is %v: %v", v, g.job(task).History)
+	}
+}
