@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -29,6 +30,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/platform/auth"
@@ -47,6 +49,7 @@ var (
 	fault       = flag.String("fault", "", "kill, to kill and restart a store when a tenth is stored, or slow, to give each of its syncs 200 ms with strace")
 	storeCores  = flag.String("store-cores", "", "the `cores` to which taskset holds the stores")
 	descriptors = flag.Int("descriptors", 0, "a lower limit on each store's open files")
+	aged        = flag.Bool("aged", false, "each store first gets -objects others, and has just started again")
 	giveUp      = flag.Duration("give-up", 2*time.Minute, "when the pilots do")
 )
 
@@ -113,6 +116,9 @@ func newCrowdedGrid(b *testing.B) *crowdedGrid {
 	waittest.Until(b, "the stores to join", func() bool {
 		return !slices.ContainsFunc(c.stores, func(s *storeProcess) bool { return !g.Status(s.name).GetDelivers() })
 	})
+	if *aged {
+		c.age()
+	}
 	time.Sleep(3 * time.Second) // and to meet
 	invited, err := auth.ReadInvitation(invitation)
 	check(b, err)
@@ -123,6 +129,22 @@ func newCrowdedGrid(b *testing.B) *crowdedGrid {
 		Each: *each, Median: *median, Spread: *spread, GiveUp: *giveUp,
 	}
 	return c
+}
+
+func (c *crowdedGrid) age() {
+	var filling sync.WaitGroup
+	for _, s := range c.stores {
+		s.kill()
+		filling.Go(func() {
+			dir := filepath.Join(s.dir, "node", "objects")
+			check(c.b, os.RemoveAll(dir))
+			fillDisk(c.b, packs.Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}, func(int) bool { return true })
+		})
+	}
+	filling.Wait()
+	for _, s := range c.stores {
+		s.start()
+	}
 }
 
 // rush returns the seconds after which each job's output was stored, if it was. A process has descriptors for only so many pilots.
