@@ -148,3 +148,32 @@ With 200 busy loops on the same cores for 20 s, both builds committed next to no
 With it no leader was lost in three runs of 256 or 512 slots, against four of five without. But commits did not rise, jobs beside 60 busy loops got a quarter as much done, and only root may do it more than ten times a second. A worker with a core for each job does not need it. It is not in the product.
 
 What is left is the machine's own: a pilot that is starved calls late, and is rightly taken for silent. `tess grid --check` now says so.
+
+## A limit on each pilot's starts
+
+A pilot started one program at a time for each two cores that it may use, from taking a sandbox until the supervisor had its order. The code is in [overload-starts.patch](overload-starts.patch).
+The two builds ran at the same time, each on two cores of a machine that other work kept at a load of 100 and more. So only large differences mean anything. Each figure is one run.
+
+| Load | Without | With |
+|---|---|---|
+| `stampede 777 --scale 0.2 --data 0.25 --regions 6`: jobs committed in 150 s, of 1,432 | 78, and 0 with the cores swapped | 133, and 25 |
+| Promises broken in those | None; P4 in three regions | P6 six times; P4 in one region |
+| `overload.sh`, 16 slots: commits a second | 16.9 | 14.9 |
+| `overload.sh`, 512 slots | No leader answered for 30 s | The same |
+
+It came out ahead in both replays, but at under a tenth of the jobs, with promises still broken, and it may cost a tenth on short jobs. So it is not in the product.
+
+**Why no rule in the pilots can be enough.** These are the processor seconds of the first replay without the limit, warming included. The other three replays divide theirs much alike.
+
+| Caches | Matchmakers | Relays | Stores | Origins | The replay's proxy | Pilots | Sandboxes and jobs |
+|---|---|---|---|---|---|---|---|
+| 87 | 65 | 30 | 20 | 17 | 37 | 68 | 73 |
+
+Starts are a part of the last column, which is 18%.
+A grid of about the same shape with **no jobs at all** (`tess up --regions 6 --pilots 5 --slots 6 --lease 2s`) used 1.0 of its two cores: matchmakers 0.31, caches 0.29, relays 0.25, pilots 0.07 and stores 0.06.
+Its profiles show calls and heartbeats, whose rates go by the lease, with no loop of tess over an eighth. So half of such a machine is gone before any job runs, and taking on less work does not win it back.
+The default lease is 30 times as long. The next trial should be of a grid whose servers have cores of their own and whose pilots alone are starved, which is the case that a site can cause. **5730 and 2404 stay open.**
+
+**The descriptors.** No process of tess held more than 400. The replay itself held 4,200 to 5,400, nearly all of them established connections, since its proxy carries every connection of the grid and needs two descriptors for each.
+That is over 20 for each slot. A starved grid has more requests under way at once, each with a connection that then stays for a minute. At that rate a replay of 1,000 slots passes 20,000.
+So it was very likely the replay's proxy that ran out, and no server. That run's logs are lost, so this is not proven. Once the proxy has run out, the grid's network is broken, and the rest of such a run says nothing of overload.

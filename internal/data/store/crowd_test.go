@@ -103,6 +103,9 @@ func TestACrowdsSmallOutputsShareTheConnectionsBetweenStores(t *testing.T) {
 	before := accepted()
 	var pilots sync.WaitGroup
 	for job := range crowd {
+		if job%40 == 0 { // so that no handshake waits for so long that it is repeated
+			waittest.Until(t, "those before to have come", func() bool { return accepted()-before >= int64(job+min(job, 500)*3/4) })
+		}
 		pilots.Go(func() {
 			if _, err := g.put(fmt.Sprintf("task/1/%d/1/", job), parceltest.Files{"f": []byte("x")}.Parcel(t)); err != nil {
 				t.Error(err)
