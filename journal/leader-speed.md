@@ -53,6 +53,28 @@ Shared signatures make each token about 130 bytes longer, by the length of its p
 
 The builds before and after ran at the same time with 60,000 pilots, so that both met the same noise, once. The leader's time for a commit fell from 352 to 274 µs, and the loop's from 48 to 45. They made 6,300 and 7,100 commits a second.
 
+## On a machine of its own
+
+The builds before (b937461d) and after (4e2fb295) ran in turn on 32 AMD EPYC cores that ran nothing else, with a profile being taken. The later one has other changes of those days too. The short lease gives the renewals of a million pilots.
+
+```sh
+TMPDIR=/dev/shm tessbench control --pilots 600000 --queued 2400000 --lease 36s --relays 1 --connections 1000 --duration 8s
+```
+
+| Build | Commits a second | Match: median; p99 | Leader's cores | Core-seconds for which the host kept the machine waiting |
+|---|---|---|---|---|
+| Before | 9,470 | 57; 281 ms | 6.1 | 162 |
+| After | 13,013 | 29; 109 ms | 6.4 | 43 |
+| Before | 12,317 | 42; 294 ms | 6.9 | 19 |
+| After | 15,022 | 20; 123 ms | 6.6 | 2 |
+| Before | 13,844 | 24; 127 ms | 7.2 | 2 |
+| After | 15,237 | 18; 63 ms | 6.9 | 2 |
+
+The medians differ by 22%, but the host disturbed the earlier build more. **The one quiet pair gives 10%,** which wins back about a quarter of the loss. Release 0.8.0 was not run here.
+
+In the last run the loop computed for 91% of the time, which is 60 µs for each commit. Renewals and hearing requests took over a quarter of that, matching 30%, and fitting run times 8%. Applying took 25 µs, and so would allow 40,000 a second.
+The work outside the loop fell most, and the loop is the bound, which is why the rate gained less than the processor time.
+
 ## What was not done
 
 | Idea | Why not |
