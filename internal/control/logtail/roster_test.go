@@ -1,6 +1,7 @@
 package logtail
 
 import (
+	"fmt"
 	"testing"
 
 	"example.org/tess/api"
@@ -109,6 +110,36 @@ func TestALostStoreIsNotAwaitedAgainUntilItHasReturned(t *testing.T) {
 	}
 	if step(7, "0", "1"); !o.seated(o.store("2")) {
 		t.Error("the store never counts again")
+	}
+}
+
+// Bug 8780. Two stores of one site may be all that knew of the store's return, and have gone back with the matchmaker.
+func TestAMarkOfLossIsNotBelievedBesideRestartedTwinsOfAnotherSite(t *testing.T) {
+	for _, c := range []struct {
+		sites, answers string // the last store is marked
+		serves         bool
+	}{
+		{"aab", "rr-", false}, {"aabc", "rrc-", false},
+		{"aab", "rc-", true}, {"aab", "rrr", true}, {"aaa", "rr-", true}, {"aaba", "rrr-", true}, {"abc", "rr-", true},
+	} {
+		var nodes []*api.Node
+		for i, site := range c.sites {
+			nodes = append(nodes, &api.Node{Name: fmt.Sprint(i), Site: string(site)})
+		}
+		lost := nodes[len(nodes)-1].Name
+		old := enrolled(true, nodes...)
+		old.ledger.Roster = old.ledger.Roster.without([]string{lost}, true)
+		o := newOffice(old.self, old.ledger, true)
+		o.list(nodes, 9)
+		if o.claimAll(o.spell(c.answers)); o.inOffice() != c.serves {
+			t.Errorf("with stores at %s that answer %s, it serves: %t", c.sites, c.answers, !c.serves)
+		}
+		if !c.serves {
+			check(o.declareLost(lost))
+			if o.claimAll(o.spell(c.answers)); !o.inOffice() {
+				t.Errorf("with stores at %s, the operator's word does not help: %v", c.sites, o.stalled())
+			}
+		}
 	}
 }
 

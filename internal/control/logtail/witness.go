@@ -44,7 +44,6 @@ func (o *office) couldHide(said func(*store) word) bool {
 
 // hiders returns the stores that are silent or have lost their copy, and that could hide an entry with some other.
 // One that an operator has removed or declared lost is not waited for, though it may be that other.
-// A mark of loss on an old disk is good too, if the seated stores can confirm: they would know of the entry that cleared it.
 func (o *office) hiders(said func(*store) word) map[*store]bool {
 	found, all := map[*store]bool{}, slices.AppendSeq(slices.Clone(o.removed), maps.Values(o.stores))
 	nobodyAnswers := o.count(func(s *store) bool { return said(s) > silent }) == 0
@@ -53,12 +52,18 @@ func (o *office) hiders(said func(*store) word) map[*store]bool {
 			bothHarmed := max(said(s), said(other)) <= forgetful
 			return other.zone != s.zone && (bothHarmed || said(s) == silent && said(other) < current)
 		}
-		excused := s.excused || o.ledger.GetRoster().hasLost(s.node.Name) && o.twoZones(o.seated)
-		if !excused && said(s) <= forgetful && (nobodyAnswers || slices.ContainsFunc(all, accomplice)) {
+		if !s.excused && said(s) <= forgetful && (nobodyAnswers || slices.ContainsFunc(all, accomplice)) && !o.stillLost(s, said) {
 			found[s] = true
 		}
 	}
 	return found
+}
+
+// stillLost reports whether a store's mark of loss is good, though the disk that has it may be old. The seated stores would have
+// confirmed the entry that cleared it, and so know of it, unless they are twins that have gone back without that store.
+func (o *office) stillLost(s *store, said func(*store) word) bool {
+	elsewhere := func(twin string) bool { return placement.Apart([]*api.Node{s.node, o.stores[twin].node}) }
+	return o.ledger.GetRoster().hasLost(s.node.Name) && o.twoZones(o.seated) && !slices.ContainsFunc(o.twins(said), elsewhere)
 }
 
 // twins returns the stores that are not current, and may have confirmed an entry with another such of their site, and gone back with it.
