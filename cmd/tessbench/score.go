@@ -57,6 +57,7 @@ assumptions taken out alone. The row real-full is in no group. A night that does
 	f.StringVar(&s.load, "load", "", "run nothing, and print the runs in this `file`")
 	cmd.MarkFlagsMutuallyExclusive("load", "save")
 	f.IntVar(&s.atOnce, "at-once", runtime.GOMAXPROCS(0), "how many `runs` go at once; one of 8,000 slots needs about 1 GB")
+	f.IntVar(&s.model.Traced, "last", 0, "also sort this many of each night's last `jobs` by cause; a saved run has their attempts")
 	addWeightsFlag(cmd, &s.weights)
 	addWhatIfFlags(cmd, &s.model.Product)
 	return cmd

@@ -143,6 +143,7 @@ func newSimulateCommand() *cobra.Command {
 	f.BoolVar(&model.Factories, "factories", false, "start the clouds' machines where a budget that their factories share would have them")
 	cmd.MarkFlagsMutuallyExclusive("factories", "tight-bound") // which counts each region's slots
 	f.BoolVar(&model.Table, "table", false, "also print where each run's time went, and why its last jobs were last")
+	f.IntVar(&model.Traced, "last", 0, "as --table, and follow this many of the last `jobs` to their causes, attempt by attempt")
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&model.UnnamedColumns, "unnamed-columns", false, "have no user name any columns, so that they are learned from each task's first job")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"example.org/tess/internal/bench/spent"
 )
 
 type column struct {
@@ -28,6 +30,8 @@ func columns() []column {
 		{"large/fair", 2, func(r Run) float64 { return r.Turnaround.Large.OverIdeal.P50 }},
 		{"burst/fair", 2, func(r Run) float64 { return r.Turnaround.Bursts.OverIdeal.P50 }},
 		{"worst user", 0, func(r Run) float64 { return r.WorstUser }},
+		{"done again %", 1, func(r Run) float64 { return 100 * r.SlotS.Redone / r.SlotS.Computing }},
+		{"planner s", 0, func(r Run) float64 { return r.PlannerCPUS }},
 		{"inbound %", 1, func(r Run) float64 { return 100 * r.InboundShare }},
 	}
 }
@@ -59,7 +63,23 @@ func Print(w io.Writer, rows []Row, runs, earlier []Run) error {
 			printChanges(table, own, earlier)
 		}
 	}
-	return table.Flush()
+	err := table.Flush()
+	for _, row := range rows {
+		printCauses(w, row, runs)
+	}
+	return err
+}
+
+func printCauses(w io.Writer, row Row, runs []Run) {
+	var traced []*spent.Table
+	for _, r := range runs {
+		if r.Row == row.Name && r.Table != nil && len(r.Table.Traces) > 0 {
+			traced = append(traced, r.Table)
+		}
+	}
+	if len(traced) > 0 {
+		fmt.Fprintf(w, "\nThe last jobs of a night of %s:\n\n%s", row.Name, spent.Causes(traced))
+	}
 }
 
 func printMeans(w io.Writer, row Row, runs []Run) {

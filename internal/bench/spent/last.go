@@ -93,6 +93,8 @@ func kind(j *scenario.Job) string {
 	switch {
 	case j.Divisible():
 		name = "steps"
+	case j.Checkpoints && j.AutoSave != nil:
+		name = "images"
 	case j.Checkpoints:
 		name = "saves"
 	}

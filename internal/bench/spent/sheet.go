@@ -56,6 +56,9 @@ func (s *series) add(bucket int, amount float64) {
 
 // A Sheet collects what happened in the scored night. Its times are the scenario's.
 type Sheet struct {
+	// Traced, if set, is how many of the last jobs the table sorts by cause and follows attempt by attempt.
+	Traced int
+
 	scenario *scenario.Scenario
 	width    float64 // of a bucket
 	uses     [uses]series
@@ -135,6 +138,7 @@ type Stay struct {
 	FromS, ToS    float64 // the stretch of the job's compute that it did
 	ComputedS     float64 // how long that took
 	Pace          float64 // of its machine
+	Racer         bool    // it began beside another attempt
 	// Fault says why it ended unfinished, if it did.
 	Fault string
 }
@@ -177,9 +181,9 @@ func (s *Sheet) Commit(j *scenario.Job, boundS, at float64) {
 	s.Spend(Sending, float64(j.Cores), scenario.Span{From: stays[i].EndS, To: at})
 	s.Finish(Uploads, stays[i].Pilot, float64(s.scenario.Output(j)), at)
 	place, _ := slices.BinarySearchFunc(s.last, at, func(o story, at float64) int { return cmp.Compare(at, o.committedS) })
-	if place < lastJobs {
+	if most := max(lastJobs, s.Traced); place < most {
 		s.last = slices.Insert(s.last, place, story{stays, stays[i], at})
-		s.last = s.last[:min(len(s.last), lastJobs)]
+		s.last = s.last[:min(len(s.last), most)]
 	}
 }
 

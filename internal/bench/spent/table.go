@@ -28,6 +28,7 @@ type Table struct {
 	TailSlotS float64      `json:"tail_slot_s"`
 	Uses      []UseRow     `json:"uses"`
 	Last      []LastJob    `json:"last_jobs"`
+	Traces    []Trace      `json:"traces,omitempty"` // see Sheet.Traced
 	Requests  []RequestRow `json:"requests"`
 }
 
@@ -112,8 +113,14 @@ func (s *Sheet) Table(endS float64, finished bool) *Table {
 	for i := range t.Uses {
 		t.Uses[i].Bulk, t.Uses[i].Tail = t.Uses[i].Bulk/cmp.Or(bulk, 1), t.Uses[i].Tail/cmp.Or(tail, 1)
 	}
-	for _, st := range s.last {
-		t.Last = append(t.Last, s.explain(st, s.usualS(st.winner.Job)))
+	for i, st := range s.last {
+		l := s.explain(st, s.usualS(st.winner.Job))
+		if i < lastJobs {
+			t.Last = append(t.Last, l)
+		}
+		if i < s.Traced {
+			t.Traces = append(t.Traces, s.trace(st, l))
+		}
 	}
 	request := func(name string, took []float64) {
 		t.Requests = append(t.Requests, RequestRow{name, len(took), scenario.QuantilesOf(took)})
@@ -188,6 +195,9 @@ func (t *Table) String() string {
 	head("Request", "How many", "Typical", "Slowest 1%")
 	for _, r := range t.Requests {
 		fmt.Fprintf(&b, "| %s | %d | %.3f s | %.3f s |\n", r.Name, r.Count, r.TookS.P50, r.TookS.P99)
+	}
+	if len(t.Traces) > 0 {
+		b.WriteString("\n" + Causes([]*Table{t}) + "\n" + t.stories())
 	}
 	return b.String()
 }

@@ -115,7 +115,7 @@ func (w *world) noteStay(a *attempt, cause api.Cause, lostS float64) {
 	}
 	stay := spent.Stay{
 		Job: a.job.Job, Pilot: a.pilot.Name, Region: a.pilot.region.name, Piece: int(a.id.Piece), BoundS: a.bound, BeganS: a.began, EndS: w.now,
-		FromS: a.from, ToS: a.done, ComputedS: a.computedS(a.done), Pace: a.pilot.Pace(),
+		FromS: a.from, ToS: a.done, ComputedS: a.computedS(a.done), Pace: a.pilot.Pace(), Racer: a.racer,
 	}
 	if cause != api.Cause_CAUSE_UNSPECIFIED {
 		stay.Fault = strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))

@@ -48,6 +48,8 @@ type Options struct {
 	Factories bool
 	// Table fills Result.Table. It is off because it costs about a fifth more CPU; turn it on to see why a night took so long. See journal/where-the-time-goes.md.
 	Table bool
+	// Traced does the same, and has that table follow so many of the last jobs to their causes. See journal/the-tail.md.
+	Traced int
 	Product
 
 	oracle func(*world) // called at each step, by tests that try to beat the bound
@@ -106,8 +108,9 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	w.attempts, w.pieceStartS = map[schedule.AttemptID]*attempt{}, s.PieceStartS()
 	w.selections = selections{w, map[uint64]*scenario.Job{}, map[*task]*schedule.Scheduler{}}
 	w.agenda = agenda{step: w.step, later: map[int64][]event{}}
-	if o.Table {
+	if o.Table || o.Traced > 0 {
 		w.sheet = spent.NewSheet(s)
+		w.sheet.Traced = o.Traced
 	}
 	w.loadData()
 	w.loadWork()
