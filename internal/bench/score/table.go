@@ -21,6 +21,7 @@ func columns() []column {
 	return []column{
 		{"finish/bound", 3, func(r Run) float64 { return r.OverBound }},
 		{"last 20", 3, func(r Run) float64 { return r.Tail.Last20 }},
+		{"last 10 uncut", 3, func(r Run) float64 { return r.Tail.Uncut10 }},
 		{"100th last", 3, func(r Run) float64 { return r.Tail.Last100 }},
 		{"after 1.2", 0, func(r Run) float64 { return float64(r.Tail.Late) }},
 		{"after 1.3", 0, func(r Run) float64 { return float64(r.Tail.VeryLate) }},

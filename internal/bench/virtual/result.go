@@ -61,9 +61,20 @@ type Tail struct {
 	// Last20 is the mean end of the last 20 jobs, and Last100 the end of the hundredth from last, both over the bound.
 	Last20  float64 `json:"last_20_over_bound"`
 	Last100 float64 `json:"hundredth_last_over_bound"`
+	// Uncut10 is the mean end of the last ten that have no steps. On a large grid those end the night.
+	Uncut10 float64 `json:"last_10_uncut_over_bound"`
 	// Late counts the jobs that ended after 1.2 times the bound, and VeryLate those after 1.3.
 	Late     int `json:"after_1.2"`
 	VeryLate int `json:"after_1.3"`
+}
+
+// meanOfLast is that of the last n ends, or of all if they are fewer.
+func meanOfLast(ends []float64, n int) (mean float64) {
+	last := ends[max(len(ends)-n, 0):]
+	for _, end := range last {
+		mean += end / float64(len(last))
+	}
+	return mean
 }
 
 // tailOf takes jobs' ends over the bound, in order.
@@ -71,10 +82,7 @@ func tailOf(ends []float64) (t Tail) {
 	if len(ends) == 0 {
 		return t
 	}
-	last := ends[max(len(ends)-20, 0):]
-	for _, end := range last {
-		t.Last20 += end / float64(len(last))
-	}
+	t.Last20 = meanOfLast(ends, 20)
 	after := func(end float64) int { return len(ends) - sort.SearchFloat64s(ends, end) }
 	t.Last100, t.Late, t.VeryLate = ends[max(len(ends)-100, 0)], after(1.2), after(1.3)
 	return t
@@ -137,6 +145,7 @@ type tally struct {
 	last, most            float64 // when the last commit came, and that of nine tenths of the work
 	smallExtra            []float64
 	ends                  []float64 // of the scored night's jobs, over the bound
+	uncutEnds             []float64 // of those without steps
 	leftOut               map[string]int
 	userWork              map[string]float64
 	linkBusy              map[string]float64
@@ -209,6 +218,9 @@ func (w *world) commit(j *job, r *region) {
 		return
 	}
 	r.work, w.ends = r.work+j.Work(), append(w.ends, w.last/w.Bounds.FinishS)
+	if !j.Divisible() {
+		w.uncutEnds = append(w.uncutEnds, w.last/w.Bounds.FinishS)
+	}
 	if w.work += j.Work(); w.most == 0 && w.work >= 0.9*(w.Bounds.WorkSlotS-w.earlierWork) {
 		w.most = w.last
 	}
@@ -244,6 +256,7 @@ func (w *world) result() *Result {
 	}
 	r.OverBound = r.FinishS / w.Bounds.FinishS
 	r.Tail = tailOf(append(w.ends, slices.Repeat([]float64{r.OverBound}, max(w.Bounds.MustCommit-w.committed, 0))...))
+	r.Tail.Uncut10 = meanOfLast(w.uncutEnds, 10)
 	r.SlotS.Computing, r.SlotS.Stalled, r.SlotS.Redone = w.seconds[computing]-w.redone, w.seconds[stalled]+w.seconds[reading], w.redone
 	r.SlotS.Idle = w.presentS - w.seconds[computing] - r.SlotS.Stalled
 	r.StalledShare = r.SlotS.Stalled / max(r.SlotS.Stalled+w.seconds[computing], 1)
