@@ -63,6 +63,7 @@ func (w *world) sumImages() Images {
 type imaging struct {
 	lifeS                    float64 // of its machine, as its binding says
 	lastSaveBytes, lastSaveS float64
+	resumedS                 float64 // the run time behind the image that it resumed
 	refusedBytes             float64 // of an image that it loads only to refuse it
 }
 
@@ -117,6 +118,7 @@ func (w *world) resumeImage(a *attempt) {
 		a.from, a.done, a.until = 0, 0, 0
 	} else if a.from > 0 {
 		w.images.Resumed++
+		a.resumedS = u.saved + u.savedLag
 	}
 	a.pace /= 1 + w.pauseS(u.job)/w.imageEveryS(a)
 	a.fullPace = a.pace

@@ -111,6 +111,9 @@ func (w *world) interrupt(a *attempt, cause api.Cause) {
 		w.noteLoss(a, cause, kept)
 	}
 	if kept > a.from {
+		if j.imaged && !j.Divisible() { // a race may have changed it
+			j.savedLag = a.resumedS - a.from
+		}
 		j.savedLag += a.lag * (kept - a.from) / (a.done - a.from)
 		j.saved, j.savedIn = min(kept, a.goal*(1-1e-9)), a.pilot.region.name
 	}

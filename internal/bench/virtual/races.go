@@ -5,6 +5,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -26,6 +27,9 @@ func (r referee) start(races []schedule.Race) {
 		raced := r.attempts[race.Of]
 		u := raced.job
 		if saved := r.lastSave(raced); saved > raced.from {
+			if u.imaged {
+				u.savedLag = raced.resumedS - raced.from + (saved-raced.from)*(1/raced.pace-1)
+			}
 			u.saved, u.savedIn = saved, raced.pilot.region.name
 		}
 		u.id = race.ID
@@ -89,11 +93,30 @@ func (a *attempt) forgoesSaves() bool {
 	return a.racer && a.job.Checkpoints && !a.job.imaged
 }
 
-// behindImage reports whether a racer began afresh beside an attempt whose image can still be resumed at its site.
+// behindImage reports whether a racer has not passed its rival's image, which can still be resumed at that one's site.
+// The dispatcher would race the job again from the racer's own image, which the model leaves out.
 func (r referee) behindImage(racer, rival *attempt) bool {
 	u, site := racer.job, rival.pilot.Site
-	return racer.racer && u.imaged && !u.Divisible() && racer.from == 0 && !rival.racer && max(rival.from, rival.stored) > 0 &&
+	if !racer.racer || !u.imaged || u.Divisible() || rival.racer || u.saved == 0 || racer.state == over {
+		return false
+	}
+	used := &api.Usage{WallS: racer.computedS(racer.reached(r.now)), ResumedS: racer.resumedS}
+	return !retry.PassesImage(used, &api.Usage{SavedS: u.saved + u.savedLag}) && !r.cutOff(rival.pilot.region) &&
 		slices.ContainsFunc(r.Pilots, func(p scenario.Pilot) bool { return p.Site == site && r.pilots[p.Name].id != 0 })
+}
+
+// offerLeave has a racer that is alone save and leave once it has taken an image, which is then the job's own.
+func (r referee) offerLeave(a *attempt) {
+	u := a.job
+	if !a.racer || !u.imaged || u.Divisible() {
+		return
+	}
+	r.after(max(a.bound+a.waited(r.now)+r.imageEveryS(a)-r.now, 0)+r.Latency+r.leaveS(), func() {
+		if a.state != over && a.job == u && len(u.live) == 1 && a.reached(r.now) > a.from {
+			a.racer = false
+			r.preempt(a.pilot, a.id)
+		}
+	})
 }
 
 // ends takes the end of a, and reports whether that decides what becomes of its unit: it has finished first, or no other can go on without it.
@@ -105,6 +128,7 @@ func (r referee) ends(a *attempt, finished bool) bool {
 	}
 	u.live = slices.Delete(u.live, i, i+1)
 	if !finished && slices.ContainsFunc(u.live, func(other *attempt) bool { return !other.forgoesSaves() && !r.behindImage(other, a) }) {
+		r.offerLeave(u.live[0])
 		return false
 	}
 	for _, loser := range u.live {

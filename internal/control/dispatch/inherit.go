@@ -32,6 +32,8 @@ func (r *reconciler) takeOver(l legacy) {
 	l.race(races{r}.raced(l.id.JobID, l.races))
 	if l.races != 0 && l.rival == nil && (races{r}).wouldSave(l.attempt) { // it was ahead, and its pilot may have yet to be told
 		l.displaced, l.outlasted = true, true
+	} else if l.races != 0 && l.rival == nil {
+		l.displaced = l.task.AutoSave // see offerLeave
 	}
 	r.pins.inherited[l.pilot.region] = append(r.pins.inherited[l.pilot.region], l.id)
 	if l.id.Handout != 0 {

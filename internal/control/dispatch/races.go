@@ -7,6 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -39,7 +40,7 @@ func (r races) start(all []schedule.Race) {
 // rival describes the attempt that would race one that is live, if any may.
 func (r races) rival(id schedule.AttemptID) (u schedule.Job, ok bool) {
 	a := r.attempts[id]
-	if !a.logged || a.ending || a.rival != nil || a.displaced || a.trimTo != 0 {
+	if !a.logged || a.ending || a.rival != nil || a.leaving() || a.trimTo != 0 {
 		return u, false
 	}
 	j := r.job(id.JobID)
@@ -77,9 +78,9 @@ func (a *attempt) race(older *attempt) {
 	}
 }
 
-// stopDependant is for an attempt that will not finish, with the last word of what it used. A racer's saves are not the job's own, so it goes on alone only if
-// the job has no image to go on from, and it had no other saves to make or shelters the job. Otherwise it leaves, and the job resumes as an ordinary attempt:
-// from the racer's save if that is shown to be ahead, and else from a's, to be raced again from the other.
+// stopDependant is for an attempt that will not finish, with the last word of what it used. A racer's saves are not the job's own until it leaves.
+// So one that is not shown to be ahead is stopped, and the job resumes from a's save, to be raced again from the other. One that is ahead saves and leaves,
+// and the job resumes as an ordinary attempt. If leaving would lose its work, it goes on alone, and with images leaves once it can.
 func (r races) stopDependant(a *attempt, last *api.Usage) {
 	racer := a.rival
 	if racer == nil || racer.id.Attempt < a.id.Attempt {
@@ -87,17 +88,31 @@ func (r races) stopDependant(a *attempt, last *api.Usage) {
 	}
 	imaged := r.goesOnByImages(racer, a, last)
 	ahead := racer.leads(a) && (racer.usage.GetNextStep() > a.usage.GetNextStep() || !r.resumedFork(racer))
-	if imaged && racer.usage.GetResumedS() == 0 && racer.usage.GetNextStep() == a.usage.GetNextStep() { // it began afresh, and no step tells them apart
-		ahead = last.GetSavedS() > 0 && usage(racer.usage).Computed > last.GetSavedS()
+	if imaged && racer.usage.GetNextStep() == a.usage.GetNextStep() { // so no step tells them apart
+		ahead = ahead && racer.usage.GetResumedS() > 0 || retry.PassesImage(racer.usage, last)
 	}
-	switch {
-	case !imaged && (!r.wouldSave(racer) || !racer.outlasted && r.shelters(racer, a)):
+	switch saves := r.wouldSave(racer); {
+	case !saves && (ahead || !imaged), !imaged && !racer.outlasted && r.shelters(racer, a):
+		r.offerLeave(racer)
 	case racer.outlasted, ahead:
 		r.displace(racer)
 		racer.outlasted = true
 	default:
 		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, which resumes from its last save")
 	}
+}
+
+// offerLeave has a racer that is alone make its images the job's own. Its pilot is asked only while it says that it can save.
+func (r races) offerLeave(racer *attempt) {
+	if racer.task.AutoSave && racer.phase != api.Held_PHASE_UPLOADING {
+		r.displace(racer)
+	}
+}
+
+// leaving reports whether a has been asked to leave, and is expected to. One that cannot be saved stays, and may need a racer.
+func (a *attempt) leaving() bool {
+	stays := a.task.AutoSave && !a.outlasted && cmp.Or(a.usage.GetDeclined(), a.usage.GetUnsaved()) != ""
+	return a.displaced && !stays
 }
 
 // goesOnByImages reports whether the job has an image that the racer's machine or the rival's site can resume, or is too young to need one.

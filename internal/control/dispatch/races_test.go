@@ -273,3 +273,40 @@ func TestARacerThatResumedAnImageLeavesWithItsRival(t *testing.T) {
 		t.Fatal(runs)
 	}
 }
+
+// Bugs 6804 and 5761. The rival has stored nothing since the image that the racer resumed, or its site has gone.
+func TestARacerThatIsAloneLeavesOnlyOnceItCanSave(t *testing.T) {
+	for name, used := range map[string]*api.Usage{
+		"it has passed the image": {WallS: 40, ResumedS: 0.05, SavedS: 0.05, Declined: "it has a connection open"},
+		"it began afresh":         {WallS: 0.01},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := straggleWith(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), &api.Program{AutoSave: true}, func(s straggler) *api.Binding { return s.slow.take() })
+			fast := s.pilotAt("s1", "fast")
+			if used.GetResumedS() > 0 {
+				fast.tags = append(fast.tags, s.needs)
+			}
+			b := fast.take()
+			req := holding(b)
+			req.Held[0].Usage = used
+			fast.sync(req)
+			s.fallSilent()
+			fast.until("the first has ended", req, func(*api.SyncResponse) bool { return !s.runs()[0].Live() })
+			for _, leaves := range []bool{false, true} {
+				req.Held[0].Movable = leaves
+				for range 2 { // the second time under a new leader
+					if asked := fast.seq; leaves {
+						fast.until("it is told to leave", req, func(r *api.SyncResponse) bool { return r.Seq > asked && len(r.Displace) > 0 })
+					}
+					for i := 0; !leaves && i < 5; i++ {
+						if resp := fast.sync(req); len(resp.Stop)+len(resp.Displace) > 0 || !s.runs()[1].Live() {
+							t.Fatalf("while it cannot save, it is told %v", resp)
+						}
+					}
+					s.depose()
+					s.elect()
+				}
+			}
+		})
+	}
+}

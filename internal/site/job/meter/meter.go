@@ -205,11 +205,18 @@ func (m *Meter) NoteUnsaved(err error) {
 	}
 }
 
+// NoteForked records that a racer has stored a save, which becomes the job's own if it is asked to leave.
+func (m *Meter) NoteForked() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.advanced = true
+}
+
 // Saving reports whether the attempt has stored progress of its own, and still does.
 func (m *Meter) Saving() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.advanced && m.unsaved == ""
+	return m.advanced && m.unsaved == "" && m.declined == ""
 }
 
 // Copy is the source's, for a program that waits on it.

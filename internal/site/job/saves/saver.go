@@ -188,6 +188,7 @@ func (s *Saver) send() {
 		failures++
 		switch {
 		case err == nil && current.forked:
+			s.Meter.NoteForked()
 			current, failures = nil, 0
 		case err == nil:
 			s.Meter.NoteSave(current.Ran, outputs.SizeOf(current.State), true, current.Position > 0)
