@@ -93,13 +93,13 @@ func maroon(w *world, r *region, seconds float64) {
 	is.poll()
 }
 
-// take moves a pilot and its attempts to the island. The leader gives up at once those that have a rival.
+// take moves a pilot and its attempts to the island. The leader gives up at once those that have a rival, but not both of a pair.
 func (is *island) take(p *pilot) {
 	is.pilots = append(is.pilots, p)
 	is.sched.RemovePilot(p.id)
 	for _, a := range slices.Concat(p.attempts, p.uploads) {
 		u := a.job
-		if len(u.live) > 1 {
+		if slices.ContainsFunc(u.live, func(o *attempt) bool { return o != a && (o.state != over || slices.Contains(o.pilot.uploads, o)) }) {
 			referee{is.world}.kill(a)
 			is.after(regionSilence*is.lease, func() { is.retry(a, api.Cause_CAUSE_LOST) })
 			continue
