@@ -85,7 +85,10 @@ func (p *Stager) beginPinning(j *state.Job, r *state.Region) {
 	}
 	switch {
 	case !p.pinning(r):
-		r.Pinning, r.PinSince, r.PinLent = j, p.Now, 0
+		if r.Pinning != j { // on a full grid no pilot asks for long, and each lapse would lend the room again
+			r.PinLent = 0
+		}
+		r.Pinning, r.PinSince = j, p.Now
 	case r.Pinning != j || p.Now < r.PinAsked+p.Config.Lease/2:
 		return
 	}
