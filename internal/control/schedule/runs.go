@@ -144,7 +144,7 @@ func (s *Scheduler) BelongsOnSteady(t Task, spec Job) bool {
 // SetMovable says that an attempt has saved, and would save again and leave if it were asked to. It has waited for its
 // inputs for stalled seconds, which a restart would cost again.
 func (s *Scheduler) SetMovable(id AttemptID, stalled float64) {
-	if v := s.runs[id]; v != nil && v.Index > 0 {
+	if v := s.runs[id]; v != nil && v.Index > 0 && !v.Lapsed {
 		v.Saved, v.Movable = true, stalled < max(s.state.Length, s.state.Now-v.Started)/10
 		v.Stored()
 	}

@@ -39,7 +39,7 @@ func (p *Preempter) Repack(r *state.Region, patience func(pilot uint64) float64)
 		v := open[0]
 		open = open[1:]
 		wait := patience(v.ID)
-		if wait == 0 || p.Now-v.SpareSince < wait || v.guests > 0 || len(v.Runs) > 0 && v.left < leastLeft*p.Forecast.Typical() || !lodge(v.Runs, open) {
+		if wait == 0 || p.Now-v.SpareSince < wait || v.guests > 0 || len(v.Runs) > 0 && v.left < leastLeft*p.Forecast.Typical() || !p.lodge(v.Runs, open) {
 			continue
 		}
 		d := spec.Dismissal{Pilot: v.ID}
@@ -75,14 +75,15 @@ func (p *Preempter) vacancies(r *state.Region) (open []*vacancy) {
 }
 
 // lodge sets room aside for every one of runs, among the last of hosts, or else for none.
-func lodge(runs []*state.Run, hosts []*vacancy) bool {
+func (p *Preempter) lodge(runs []*state.Run, hosts []*vacancy) bool {
 	hosts = hosts[max(len(hosts)-hostsTried-len(runs), 0):]
 	taken := make([]*vacancy, 0, len(runs))
 	for _, run := range runs {
 		j := run.Job
 		for _, h := range slices.Backward(hosts) {
 			// A job that is fed over the link would have to win its share of it again.
-			if run.Movable && j.Streamed == nil && h.Machine.Finishing == nil && j.Need.Fits(h.room) && j.Class.Fits(h.Shape) && h.Serves(j) {
+			leaves := run.Movable && j.Streamed == nil && run.Rival == nil
+			if leaves && j.Need.Fits(h.room) && p.Welcomes(h.Pilot, j) {
 				h.admit(j, 1)
 				taken = append(taken, h)
 				break

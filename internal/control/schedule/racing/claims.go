@@ -21,17 +21,29 @@ func (s *Steward) forkAtStake(v *state.Run) bool {
 	return s.forkLead(v) > max(v.Job.Task.Saving.Every, s.Config.Lease)
 }
 
-// stranded reports whether v may end the night, cannot move, and would be beaten by a new attempt on a fast machine.
-// That it has long outlasted its peers counts only if its task's spread does not explain it.
+// stranded reports whether v may end the night, cannot move to every machine, and would be beaten by a new attempt on one of its region's best.
 func (s *Steward) stranded(v *state.Run, p state.Prospect) bool {
 	j := v.Job
-	if savesWhenAsked(j) || j.Streamed != nil || p.Left < s.Weights.Straggler*s.Remaining() {
+	if savesWhenAsked(j) && !restarts(v) || j.Streamed != nil || p.Left < s.Weights.Straggler*s.Remaining() {
 		return false
 	}
+	return s.beatenAt(v, p, v.Pilot.Shape.Region.Best())
+}
+
+// restarts reports whether v's job, though it may save, would begin again on a machine of another class.
+func restarts(v *state.Run) bool { return v.Job.Task.Saving.Images && v.Job.All <= 1 }
+
+// beatenAt reports whether v may end the night, and a new attempt at some speed would end enough sooner.
+// That it has long outlasted its peers counts only if its task's spread does not explain it.
+func (s *Steward) beatenAt(v *state.Run, p state.Prospect, speed float64) bool {
 	if !s.Improbable(v) {
 		p = p.Sound()
 	}
-	return p.Left > s.Weights.Straggler*s.Remaining() && s.pays(p, p.Again/s.Fast(j, v.Pilot)+p.Waits+v.Restart(v.Pilot.Shape.Region))
+	work := p.Again
+	if restarts(v) && v.Job.Saves {
+		work = p.Afresh
+	}
+	return p.Left > s.Weights.Straggler*s.Remaining() && s.pays(p, work/speed+p.Waits+v.Restart(v.Pilot.Shape.Region))
 }
 
 // Hopeless reports whether a racer has landed on a slow machine itself, and should make way for one that would beat both attempts.
@@ -62,8 +74,13 @@ func (s *Steward) freedFor(v *state.Run, j *state.Job) *state.Pilot {
 	case s.fragile(v) && !s.stranded(v, s.prospect(v)):
 		return s.insurer(v, j)
 	}
+	if j.Image != "" {
+		j = afresh(j)
+	}
+	prospect := s.prospect(v)
 	return s.freed(v, j, func(p *state.Pilot) bool {
-		return p.Machine.Host != v.Pilot.Machine.Host && s.Speed(p) > state.Alike*s.Fast(j, v.Pilot)
+		fast := s.Speed(p) > state.Alike*s.Fast(j, v.Pilot)
+		return fast && p.Machine.Host != v.Pilot.Machine.Host && s.beatenAt(v, prospect, s.Speed(p))
 	})
 }
 

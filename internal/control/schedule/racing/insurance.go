@@ -40,10 +40,9 @@ func (s *Steward) fragile(v *state.Run) bool {
 // insurer returns a steady pilot at another site, which has just made room for j to start afresh beside v. At first only a fast one will do.
 // It is in v's region if there is an image, since a racer loads that before it can refuse it.
 func (s *Steward) insurer(v *state.Run, j *state.Job) *state.Pilot {
-	afresh, pressed := *j, s.Now-v.Started > 1.5*insuredFrom*s.Remaining()
-	afresh.Image, afresh.Need.Life = "", state.Steady
-	return s.freed(v, &afresh, func(p *state.Pilot) bool {
+	anew, pressed := afresh(j), s.Now-v.Started > 1.5*insuredFrom*s.Remaining()
+	return s.freed(v, anew, func(p *state.Pilot) bool {
 		return p.Machine.Site != v.Pilot.Machine.Site && (j.Image == "" || p.Shape.Region == v.Pilot.Shape.Region) &&
-			(s.Speed(p) > state.Alike*s.Fast(&afresh, p) || pressed && !s.Slow(p))
+			(s.Speed(p) > state.Alike*s.Fast(anew, p) || pressed && !s.Slow(p))
 	})
 }

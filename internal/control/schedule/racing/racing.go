@@ -61,7 +61,7 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 		return Race
 	case late && moves && v.Saved && s.movePays(v, p.Work):
 		return Move
-	case late && races && s.hostFor(v, j, p, p.Again) != nil:
+	case late && races && s.idleHost(v, j, p) != nil:
 		return Race
 	case races && (s.stranded(v, p) || s.fragile(v)):
 		return Claim
@@ -115,8 +115,7 @@ func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 	if s.fragile(v) { // which an idle machine like its own would not help
 		return s.freedFor(v, j)
 	}
-	p := s.prospect(v)
-	if host := s.hostFor(v, j, p, p.Again); host != nil || !s.Claims(v) {
+	if host := s.idleHost(v, j, s.prospect(v)); host != nil || !s.Claims(v) {
 		return host
 	}
 	return s.freedFor(v, j)
@@ -125,6 +124,23 @@ func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 // pays reports whether an attempt that takes so long is worth making.
 func (s *Steward) pays(p state.Prospect, takes float64) bool {
 	return p.Left > s.Weights.Sooner*takes+LeastGainLeases*s.Config.Lease
+}
+
+// idleHost returns an idle machine on which j would beat v. A job with an image may do so by beginning again on another class.
+func (s *Steward) idleHost(v *state.Run, j *state.Job, p state.Prospect) *state.Pilot {
+	if j.Image != "" && restarts(v) {
+		if host := s.hostFor(v, afresh(j), p.Sound(), p.Afresh); host != nil {
+			return host
+		}
+	}
+	return s.hostFor(v, j, p, p.Again)
+}
+
+// afresh is j without its image. It would have none to go on from, so it needs a steady machine.
+func afresh(j *state.Job) *state.Job {
+	anew := *j
+	anew.Image, anew.Need.Life = "", state.Steady
+	return &anew
 }
 
 // hostFor looks for a machine that would do so much work in time to pay, with v's inputs.
@@ -218,8 +234,7 @@ func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot)
 // mayStart reports whether p, whose shape fits j, could start it now.
 func (s *Steward) mayStart(j *state.Job, p *state.Pilot) bool {
 	p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
-	return p.Machine.Finishing == nil && j.Need.Fits(p.Free) && p.Serves(j) && !s.Avoids(j, p) &&
-		j.Need.Band.Within(s.ReadBand(p.Shape.Region, p.Machine.Site))
+	return j.Need.Fits(p.Free) && s.Welcomes(p, j) && j.Need.Band.Within(s.ReadBand(p.Shape.Region, p.Machine.Site))
 }
 
 // Faster returns the pilot that should start j, which p was about to. That is another if j may end the night, and one that is idle is faster.
@@ -241,10 +256,16 @@ func (s *Steward) Faster(j *state.Job, p *state.Pilot) *state.Pilot {
 	return best
 }
 
+// invested reports whether a racer has run for longer than a typical job. A waiting one would gain less from its slot than it has to lose.
+func (s *Steward) invested(racer *state.Run) bool {
+	few := float64(s.Racing) < 2*mostRacing*float64(s.Cores) // insurers alone may hold half of that
+	return few && s.Now-racer.Started > max(s.Length, LeastGainLeases*s.Config.Lease)
+}
+
 // Wanted reports whether a waiting job could start on the pilot of v, a racer, if it had no racers, or anywhere if v did not count toward its owner's limit.
 func (s *Steward) Wanted(v *state.Run) bool {
 	p, u := v.Pilot, v.Job.Task.Owner
-	if crowds := u.Capped && u.Waiting > 1e-3; crowds || v.Keeps {
+	if crowds := u.Capped && u.Waiting > 1e-3; crowds || v.Keeps || s.invested(v) {
 		return crowds
 	}
 	q := &state.Query{Free: p.Free, Shape: p.Shape, User: p.Only, Takes: func(j *state.Job) bool { return s.matcher.Takes(p, j) }}

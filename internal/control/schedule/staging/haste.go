@@ -73,8 +73,18 @@ func (p *Stager) firstCopy(h haste, r *state.Region, gain, hunger float64) float
 
 // secondCopy does the same for a job that has a home.
 func (p *Stager) secondCopy(h haste, r *state.Region, gain float64) float64 {
-	planned := min(gain/p.Plan.Toll(h.job.Group, r.Index), 1)
+	toll := p.Plan.Toll(h.job.Group, r.Index)
+	if r == h.job.Nearest && p.keptWaiting(h.job) {
+		gain = max(gain, toll)
+	}
+	planned := min(gain/toll, 1)
 	return gain * (1 + planned*planned*h.hurry) * (1 + planned*planned*h.peril)
+}
+
+// keptWaiting reports whether j can no longer end with the night, and its home has long had no slot for it.
+// The plan would move cheaper work away instead, but that frees no slot in a region that is full of long jobs.
+func (p *Stager) keptWaiting(j *state.Job) bool {
+	return p.InPeril(j) && p.Pressure(j) > p.Weights.Preempt && p.Now-j.Entered > p.Length/2
 }
 
 // unraced is 1, unless another region has got further with a second copy for j, and gains about as much by it. Only one of them could run it.

@@ -79,7 +79,7 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			switch {
 			case j.Home == nil:
 				gain = p.firstCopy(haste, r, gain, hunger)
-			case gain+hunger < leastGain && wait < state.Never:
+			case gain+hunger < leastGain && wait < state.Never && !p.keptWaiting(j):
 				gain = 0
 			default:
 				gain = (p.secondCopy(haste, r, gain) + hunger) * unraced(j, r, gains)

@@ -157,6 +157,11 @@ func (j *Job) hopeOf(sh *Shape) Novelty {
 	return hoped
 }
 
+// Welcomes reports whether p would take j, or its next attempt, if it had room.
+func (s *Grid) Welcomes(p *Pilot, j *Job) bool {
+	return p.Machine.Finishing == nil && j.Class.Fits(p.Shape) && p.Serves(j) && !s.Avoids(j, p)
+}
+
 // Avoids reports whether j failed on p, or on its host, and could run elsewhere, or has an image that p cannot resume.
 func (s *Grid) Avoids(j *Job, p *Pilot) bool {
 	if j.Image != "" && j.Image != p.Machine.Class {

@@ -113,9 +113,16 @@ func (v *Run) Stored() {
 	}
 }
 
-// Unsaved takes word of how much v has worked since its last stored save.
+// Unsaved takes word of how much v has worked since its last stored save. One whose images have lapsed would lose that, so it does not move.
 func (v *Run) Unsaved(seconds float64) {
-	if j := v.Job; j.Task.Saving.Images && j.All <= 1 {
-		j.Saves = (v.Saved || j.Task.imaged()) && seconds < 2*j.Task.Saving.Every
+	j := v.Job
+	if !j.Task.Saving.Images {
+		return
+	}
+	if v.Lapsed = seconds >= 2*j.Task.Saving.Every; v.Lapsed && v.Saved {
+		v.Saved, v.Movable, v.Leaving = false, false, false
+	}
+	if j.All <= 1 {
+		j.Saves = (v.Saved || j.Task.imaged()) && !v.Lapsed
 	}
 }

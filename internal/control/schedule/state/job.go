@@ -185,6 +185,7 @@ type Run struct {
 	Trimming bool    // it has been asked to give up steps, and has not answered
 	Saved    bool    // it has saved, and would leave if it were asked to
 	Movable  bool    // and it has waited so little for its inputs that leaving is cheap
+	Lapsed   bool    // it stores no images just now, whatever it did before
 	Ended    bool
 	Released bool // its cores and memory are free again
 	runFlows

@@ -197,6 +197,7 @@ type Prospect struct {
 	Overdue float64 // of that, only because it has already taken longer than its finished peers explain
 	Work    float64 // what an average machine would need from where it has got to
 	Again   float64 // and from its last save
+	Afresh  float64 // and from its start
 	again   float64 // the same, if it is not overdue but only long
 }
 
@@ -227,7 +228,7 @@ func (s *Grid) Prospect(v *Run, chance float64) Prospect {
 		part, taken = part*(1-done), max(v.computed(s.Now-v.Started)-v.stepAt, 0)*speed
 	}
 	p := Prospect{Work: s.Ahead(v, chance)}
-	p.Again, p.again = taken+p.Work, taken+p.Work
+	p.Again, p.Afresh, p.again = taken+p.Work, taken+p.Work, taken+p.Work
 	if (times.Finished >= forecast.Peers || times.Finished == 0) && taken > s.Config.Lease { // it may hang, and another attempt be like the others
 		median, deviation := times.Usual(j.Features)
 		if most := median * part * max(overdue, math.Exp(3*deviation)); taken > most {

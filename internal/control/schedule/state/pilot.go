@@ -47,6 +47,7 @@ type offer struct {
 
 type offerKey struct {
 	shape      *Shape
+	class      string // since a job with an image takes only some
 	only       *User
 	Congested  bool
 	band       Band
@@ -89,7 +90,7 @@ func (s *Grid) TimeLeft(p *Pilot) float64 {
 // JoinOffer leaves p waiting with its like.
 func (s *Grid) JoinOffer(p *Pilot) {
 	r := p.Shape.Region
-	key := offerKey{p.Shape, p.Only, p.Congested, s.ownBand(p).Least(p.site.pipe().admits(p.site.stated)), p.Free.Slot(), bits.Len64(uint64(max(p.Free.Disk, 0))), math.Ilogb(s.TimeLeft(p))}
+	key := offerKey{p.Shape, p.Machine.Class, p.Only, p.Congested, s.ownBand(p).Least(p.site.pipe().admits(p.site.stated)), p.Free.Slot(), bits.Len64(uint64(max(p.Free.Disk, 0))), math.Ilogb(s.TimeLeft(p))}
 	o := r.offerByKey[key]
 	if o == nil {
 		o = &offer{offerKey: key}

@@ -108,6 +108,9 @@ func (s *Grid) Fast(j *Job, p *Pilot) float64 {
 	return 1 + p.Shape.Region.fast
 }
 
+// Best is the speed of one of r's busy cores in ten.
+func (r *Region) Best() float64 { return 1 + r.best }
+
 func (r *Region) noteSpeed(speed float64) {
 	step := 0.2 / float64(r.Cores+20)
 	if r.fast -= step / 4; speed > 1+r.fast {
@@ -135,7 +138,7 @@ func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
 		return false
 	}
 	speed, fast := s.Speed(p), s.Fast(j, p)
-	if s.holdsOut(j, speed, 1+p.Shape.Region.best) {
+	if s.holdsOut(j, speed, p.Shape.Region.Best()) {
 		return true
 	} else if speed > Alike*fast || !s.Slow(p) && !j.moved() || j.Image != "" && s.Now-j.Entered > j.Done/4 { // or it would wait until it gave its image up
 		return false
