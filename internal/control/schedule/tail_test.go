@@ -11,10 +11,9 @@ func TestAJobWhoseImagesHaveLapsedIsNotPreempted(t *testing.T) {
 	for unsaved, leaves := range map[float64]bool{10 * lease: true, 70 * lease: false, math.Inf(1): false} {
 		g := newRig(t, Config{})
 		g.join(Machine{Resources: Resources{Cores: 2}, Region: "a", Class: "x"})
-		g.submit(autoSaved(), many(30, Job{Estimate: 1e5})[:1]...)
-		g.tasks[g.nextID].Jobs = 30 // or it would be of a small task, which never leaves
+		g.submit(autoSaved(), Job{Estimate: 1e5})
 		running := g.match()[0]
-		g.runs[running.ID].Job.Express = false
+		g.runs[running.ID].Job.Express = false // or it would never leave
 		g.SetMovable(running.ID, 0)
 		g.Advance(80 * lease)
 		g.Observe(running.ID, Usage{Computed: 79 * lease, Unsaved: unsaved})
@@ -44,8 +43,7 @@ func TestAPilotIsGivenBackOnlyIfItsJobsImagesResumeElsewhere(t *testing.T) {
 		g.join(Machine{Resources: Resources{Cores: 4}, Region: "a", Class: class})
 		g.Advance(100)
 		g.match()
-		g.state.Pilots[own+1].Free.Cores-- // so that it is not the emptiest
-		g.state.Pilots[own+1].Free.Cores--
+		g.state.Pilots[own+1].Free.Cores -= 2 // so that it is not the emptiest
 		if gone, _ := g.dismissed(func(pilot uint64) float64 { return map[uint64]float64{own: 60}[pilot] }); len(gone) != dismissed {
 			t.Errorf("beside a machine of the class %q, these are dismissed: %v", class, gone)
 		}
@@ -104,5 +102,47 @@ func TestARacerThatHasOutlastedATypicalJobKeepsItsSlot(t *testing.T) {
 	g.submit(Task{User: "bob"}, Job{Estimate: 100})
 	if all := g.remedies(60); len(all.Stops) > 0 {
 		t.Errorf("these are stopped: %v", all.Stops)
+	}
+}
+
+// Bug 8591. Slots come free so seldom that no pilot asks for the larger job in between.
+func TestRoomThatIsBeingGatheredIsLentOnlyOnce(t *testing.T) {
+	g := newRig(t, Config{})
+	g.hold("a", span(1, 200)...)
+	g.SetTraffic("a", Traffic{Capacity: 1000 * gib, Pinnable: 30*gib + gib/2})
+	g.join(Machine{Resources: Resources{Cores: 28}, Region: "a"})
+	g.submit(Task{User: "ann"}, cold(1, 100, 50*lease)...)
+	g.pass(2)
+	j := reading(span(101, 110)...)
+	j.Estimate = 10
+	large := g.submit(Task{User: "bob"}, j)
+	for range 16 {
+		g.pass(4 * lease)
+		g.finish(50 * lease)
+	}
+	if g.HasWaiting(large) {
+		t.Error("after 16 jobs have ended, the larger one still waits")
+	}
+}
+
+// By the plan its home has time for it, but the jobs that run there go on and on.
+func TestAJobInPerilThatItsHomeKeepsWaitingGetsASecondCopy(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a", span(1, 9)...)
+	g.hold("b")
+	g.join(Machine{Resources: Resources{Cores: 64}, Region: "a"})
+	g.submit(Task{User: "ann"}, many(64, Job{Estimate: 1000})...)
+	g.pass(2)
+	g.join(Machine{Resources: Resources{Cores: 4, Disk: 100 * gib}, Region: "b"})
+	g.submit(Task{User: "bob"}, many(12, Job{Estimate: 1000, Needs: Needs{Resources: Resources{Disk: gib}}})...)
+	j := reading(span(1, 9)...)
+	j.Estimate = 80_000
+	g.pass(2)
+	g.submit(Task{User: "cy"}, j)
+	if g.pass(5 * lease); len(g.ordered("b")) > 0 {
+		t.Error("its inputs are sent before it has waited")
+	}
+	if g.pass(20 * lease); len(g.ordered("b")) == 0 {
+		t.Error("its inputs are not sent to the other region")
 	}
 }
