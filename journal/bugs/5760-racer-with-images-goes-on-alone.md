@@ -1,6 +1,6 @@
 # 5760 and 5761: a racer with `--auto-save` went on alone, and images were dropped
 
-**Found by** the last [check of the promises](../promises-0.9.md), seeds 57005 and 57010. Earlier checks had left raced jobs out of P6. **Fixed**, but for one limit.
+**Found by** the last [check of the promises](../promises-0.9.md), seeds 57005 and 57010. Earlier checks had left raced jobs out of P6. **Fixed**; the limit at the end was [mended later](6804-5761-a-lone-racer-and-its-images.md).
 
 **How it showed.** The interval was 8 ticks. A job was reclaimed at tick 63, with notice, and went on from tick 37 (5760). Another lost 33 ticks at its second reclaim (5761). Neither loss has a bound.
 
