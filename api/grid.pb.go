@@ -551,7 +551,7 @@ type Directory struct {
 	DenialsMac         []byte                 `protobuf:"bytes,9,opt,name=denials_mac,json=denialsMac,proto3" json:"denials_mac,omitempty"`                           // the matchmakers' own check of epoch, revoked, banned, key_ids and robots
 	Withdrawn          []*Withdrawal          `protobuf:"bytes,380,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                                             // oldest first
 	RetiredSiteTokens  []string               `protobuf:"bytes,381,rep,name=retired_site_tokens,json=retiredSiteTokens,proto3" json:"retired_site_tokens,omitempty"`  // the ids of those whose key has been retired, sorted: a session of release 0.7 does not name that key
-	FormerDestinations []*Destination         `protobuf:"bytes,390,rep,name=former_destinations,json=formerDestinations,proto3" json:"former_destinations,omitempty"` // each as it was before its url changed, newest first
+	FormerDestinations []*Destination         `protobuf:"bytes,390,rep,name=former_destinations,json=formerDestinations,proto3" json:"former_destinations,omitempty"` // each as it was before its place changed or its name went, newest first
 	ProofsOnly         bool                   `protobuf:"varint,670,opt,name=proofs_only,json=proofsOnly,proto3" json:"proofs_only,omitempty"`                        // a token under a shared key needs a Proof. It is never unset.
 	BackupGate         []byte                 `protobuf:"bytes,671,opt,name=backup_gate,json=backupGate,proto3" json:"backup_gate,omitempty"`                         // if set, the public key with which a pass for the log's tail must be signed too
 	Downtimes          []*Downtime            `protobuf:"bytes,546,rep,name=downtimes,proto3" json:"downtimes,omitempty"`

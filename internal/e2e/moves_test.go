@@ -273,6 +273,38 @@ func TestADeliveryFollowsANewNameAndCountsNowhereWithoutOne(t *testing.T) {
 	g.Run("rm", task)
 }
 
+// Bug 8760.
+func TestADeliveryThatHasYetToBeginFollowsANewName(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 0)
+	url, _ := shutDav(t, t.TempDir())
+	must(0, g.moveTo(t.Context(), url))
+	task := g.submit("echo >o", "--deliver", "disk:skim")
+	g.amend(func(l *api.Layout) { l.Destinations[0].Name = "results" })
+	g.comesToSay("results:/skim", "why", task)
+	g.amend(func(l *api.Layout) { l.Destinations[0].Url = g.disk })
+	g.says(0, "1 job delivered to results:/skim", "wait", task)
+	must(os.Stat(g.disk + "/skim/0/o"))
+}
+
+// Bugs 8760 and 8761.
+func TestARetryFollowsANewNameAndKeepsItsCopies(t *testing.T) {
+	t.Parallel()
+	g, program := startDepot(t, 0), t.TempDir()+"/fit.sh"
+	must(0, os.WriteFile(program, []byte("exit 1"), 0o666))
+	g.amend(func(l *api.Layout) { l.Destinations[0].Durable = true })
+	task := g.submit("sh fit.sh", "--send", program, "--deliver", "disk:skim", "--drop-copies")
+	g.says(1, "failed", "wait", task)
+	g.amend(func(l *api.Layout) { l.Destinations[0].Name = "results" })
+	must(0, os.WriteFile(program, []byte("echo >o"), 0o666))
+	g.Run("retry", task, "--send", program)
+	g.says(0, "1 job delivered to results:/skim", "wait", task, "--timeout", "1m")
+	if shown := g.Run("show", task+".0"); strings.Contains(shown, "dropped their copies") {
+		t.Errorf("readers would look for the only copy under the former name:\n%s", shown)
+	}
+	g.Run("get", task, t.TempDir()+"/got")
+}
+
 // Bug 8474. Stores that remember nothing stand for those that are down.
 func TestTheLogRemembersThatAServersTopWasNotEmpty(t *testing.T) {
 	t.Parallel()

@@ -64,6 +64,9 @@ func newFlow(p *planner, d *queue.Delivery) *flow {
 	f := &flow{Delivery: d, p: p, taken: map[uint32]bool{}, described: map[uint32][]byte{}, advance: &queue.Advance{}}
 	f.ctx, f.cancel = context.WithCancel(p.ctx)
 	to := f.destination()
+	if to == nil { // as when a retry has opened it after a rename
+		p.moves.strays.Store(true)
+	}
 	f.url, f.stores, f.claimedOn = to.GetUrl(), to.GetStores(), hosts(p.Front.Directory(), to)
 	return f
 }

@@ -32,13 +32,14 @@ import (
 type moves struct {
 	followed atomic.Pointer[api.Directory] // with which every delivery has been compared
 	mended   atomic.Bool                   // whether the log could then take all of a delivery's place
+	strays   atomic.Bool                   // whether one has been opened since to a name that the layout lacks
 	unread   sync.Map                      // by target: the deliveries of only copies that have begun again
 }
 
 func (svc *Service) hasFollowed(d *api.Directory) bool {
 	now := places(d)
 	justMended := now != "" && !svc.moves.mended.Load() && svc.Known(queue.Mended)
-	return places(svc.moves.followed.Load()) == now && !justMended
+	return places(svc.moves.followed.Load()) == now && !justMended && !svc.moves.strays.Load()
 }
 
 // hosts names the stores on whose machines a destination is a folder.
@@ -64,11 +65,15 @@ func hadNothing(d *queue.Delivery) bool {
 	return d.GetNumber() != 0 && d.GetClosed() && !d.GetClaimed() && d.GetStopped() == ""
 }
 
-// leftBehind reports whether a delivery was done where its destination no longer is.
-func (svc *Service) leftBehind(d *queue.Delivery) bool { return leftBehind(svc.Front.Directory(), d) }
+// leftBehind reports whether a delivery was done where its destination no longer is, or is open under that one's former name.
+func (svc *Service) leftBehind(d *queue.Delivery) bool {
+	renamed := !d.GetClosed() && cmp.Or(svc.heirOf(d).GetName(), d.GetDestination()) != d.GetDestination()
+	return renamed || leftBehind(svc.Front.Directory(), d)
+}
 
 func leftBehind(directory *api.Directory, d *queue.Delivery) bool {
 	to := directory.Destination(d.GetDestination())
+	unmarked := d.GetNumber() != 0 && !d.GetClaimed() // so it has been done on no store's machine
 	switch {
 	case hadNothing(d) || d.GetUrl() == "" && !d.GetClaimed():
 		return false
@@ -76,7 +81,7 @@ func leftBehind(directory *api.Directory, d *queue.Delivery) bool {
 		return true
 	case d.GetUrl() != "" && !isAt(directory, to, d.GetUrl(), d.GetStores()):
 		return true
-	case d.GetUrl() != "" && len(d.GetStores()) > 0:
+	case d.GetUrl() != "" && len(d.GetStores()) > 0 || unmarked:
 		return false
 	}
 	// Release 0.9 did not note the stores, nor 0.7 the url, so it may have been done at any place that the destination has had.
@@ -100,8 +105,13 @@ func (svc *Service) heirOf(d *queue.Delivery) *api.Destination {
 	if to := directory.Destination(d.GetDestination()); to != nil {
 		return to
 	}
+	url, stores := d.GetUrl(), d.GetStores()
+	if url == "" { // it was bound for wherever that name last led
+		last := formerAt(directory, &api.Destination{Name: d.GetDestination()}, "")
+		url, stores = last.GetUrl(), last.GetStores()
+	}
 	for _, to := range directory.GetLayout().GetDestinations() {
-		if isAt(directory, to, d.GetUrl(), d.GetStores()) {
+		if isAt(directory, to, url, stores) {
 			return to
 		}
 	}
@@ -129,10 +139,11 @@ func (svc *Service) followMoves(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
 		changed := svc.Front.Node.Changed()
 		if now := svc.Front.Directory(); !svc.hasFollowed(now) {
-			mended := svc.Known(queue.Mended)
+			mended, strays := svc.Known(queue.Mended), svc.moves.strays.Swap(false)
 			err := svc.reopenLeftBehind(ctx)
 			if svc.Front.Note(ctx, "open the deliveries whose destinations have moved", err); err != nil {
 				failures++
+				svc.moves.strays.CompareAndSwap(false, strays)
 				_ = dial.Pause(ctx, failures, time.Minute) // the loop checks ctx
 			} else {
 				failures = 0

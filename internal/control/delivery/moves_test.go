@@ -27,6 +27,7 @@ func TestWhichDeliveriesAMoveLeavesBehind(t *testing.T) {
 		"unknown, with a move":      {&queue.Delivery{Destination: "disk", Claimed: true}, true},
 		"unknown, with none":        {&queue.Delivery{Destination: "eos", Claimed: true}, false},
 		"the name is gone":          {&queue.Delivery{Destination: "gone", Url: "/gone", Claimed: true}, true},
+		"refused its folder":        {&queue.Delivery{Destination: "narrowed", Url: "/n", Number: 1, Closed: true, Stopped: "taken"}, false},
 		"other stores now":          {&queue.Delivery{Destination: "handed", Url: "/h"}, true},
 		"read back since":           {&queue.Delivery{Destination: "handed", Url: "/h", Stores: []string{"b"}}, false},
 		"more stores now":           {&queue.Delivery{Destination: "widened", Url: "/w"}, false},

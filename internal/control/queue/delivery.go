@@ -332,7 +332,7 @@ func (s delivering) export(c *Export) error {
 	if i >= 0 {
 		d.Unread = d.GetUnread() || all[i].GetUnread()
 		d.DoneBefore = d.GetReadingMs() != 0 && !all[i].stopsTime()
-		d.DropCopies = all[i].GetDropCopies() // as the task was submitted
+		d.DropCopies = all[i].GetDropCopies() && all[i].To() == d.To() // readers look only where the task was submitted to
 		s.leave(all[i])
 		s.Delete(all[i].key())
 		s.Delete(all[i].openKey())

@@ -11,7 +11,8 @@ import (
 	"example.org/tess/internal/control/queue"
 )
 
-// formerDestinations returns the places that the destinations of a new layout have had: urls and, for a folder, stores. Only copies may still lie at any of them.
+// formerDestinations returns the places that destinations have had, and no longer have: urls and, for a folder, stores.
+// Only copies may still lie at any of them, and a name that is gone may still have deliveries.
 func formerDestinations(before, after *api.Directory) []*api.Destination {
 	place := func(to *api.Destination) string {
 		if !path.IsAbs(to.GetUrl()) {
@@ -23,7 +24,7 @@ func formerDestinations(before, after *api.Directory) []*api.Destination {
 	return slices.DeleteFunc(slices.Concat(before.GetLayout().GetDestinations(), before.GetFormerDestinations()), func(was *api.Destination) bool {
 		now, key := after.Destination(was.GetName()), place(was)
 		defer func() { seen[key] = true }()
-		return now == nil || place(now) == key || seen[key]
+		return now != nil && place(now) == key || seen[key]
 	})
 }
 
