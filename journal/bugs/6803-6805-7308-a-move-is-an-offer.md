@@ -8,7 +8,7 @@
 | 6805 | To give back a factory's pilot, a job was moved towards a machine of another class, and lost everything. | Repacking had its own test of where a job could go, which left out the class. | Repacking and racing use one test, `Welcomes`, which has what matching asks. A raced job is not repacked either. |
 | 7308 | A job gave up its image beside an idle machine of its class. | Idle pilots that look alike share one search, and two of them are tried. Classes looked alike. | The class is part of what makes pilots alike. |
 
-**Cost.** There are more groups of idle pilots to search. The planner's CPU in the model did not rise.
+**Cost.** There are more groups of idle pilots to search. With the other changes, the planner took 7% ± 6 more time in the model, on a shared machine.
 
 **What is left.** A job whose image is declined for the first time just as it is moved still leaves, and loses under one interval. Pilots that differ only in their hosts are still sampled, which matters only to a job that avoids most of them.
 
