@@ -25,7 +25,7 @@ To be safe there, every start of a small grid of one site would need an operator
 Stores that were removed without their knowledge are [6411](6411-removed-stores-run-on.md).
 
 The model also shows a narrow window, which its search of these grids leaves out: a paused leader has the two stores confirm an entry after a testimony, and both go back before the new leader's first claim.
-A leader could refuse twins as testimony does, but a power cut just after such an election would then leave no way on but a restore.
+A leader could refuse twins as testimony does, but a power cut just after such an election would then leave no way on but a restore. It was [closed later](8780-8783-checks-of-testimony-and-seeds.md), as 8782.
 
 **Cost.**
 

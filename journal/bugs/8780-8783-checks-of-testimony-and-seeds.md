@@ -23,10 +23,18 @@ A restore skips by the age of the state that it begins with. One from an older s
 The second history reaches the first one's seeds once the user has taken that many. Release 0.9 has the same rule, but passes the script, since it believes restarted stores and so keeps the shared seeds.
 To skip by the grid's age would use up every seed in 115 days. To skip past the history that the stores still have would mend `--backup-only`, but not a restore from other folders. Neither was built. The script is in `known-issues/`.
 
-## Twins go back between a testimony and its claims (8782, open)
+## Twins went back between a testimony and its claims (8782, fixed)
 
-This is the window that the entry of 8550 describes. Its faults are within the table of promises: one matchmaker's disk, one site and a pause. It has not been shown on processes.
-`TestTwinsThatGoBackBetweenATestimonyAndItsClaimsAreNotBelieved` is expected to fail.
+**How it showed.** This is the window that the model had found for 8550, and it showed on processes in three runs of three. A leader was paused with a task on its way to two stores of one site, and the other matchmaker that had it went back.
+A paused cache held the testimony up for two seconds after the stores had answered. In that time the task arrived, and the leader woke and confirmed it. The site then went back before the new leader reached it, and the task's number was given again.
+
+**Cause.** Testimony refused twins, but the leader of the new era did not.
+
+**Fix.** It now doubts them by the same rule, until a store shows that some leader of its era has been in office. That had been rejected because only a restore would be left after a power cut at that moment. So `tess admin quorum lost` now excuses a twin that answers, and leaves it its seat.
+
+**Cost.** An operator is needed if two stores of one site restart between an election on the stores' word and that leader's first claims.
+
+**Tests.** `TestASiteWhoseStoresConfirmByThemselvesMayGoBack` now searches for this breach too, and `TestALeaderInDoubtNeedsTheSameProofOrAnOperatorsWord` has the operator's word.
 
 ## A reboot beside a dead machine needs an operator (8783, open)
 

@@ -199,13 +199,13 @@ func twinBounds() map[string]bound {
 	}
 }
 
-// A restore may forget here, since both stores that confirmed an entry can be old. So may a new era, if they go back between its testimony and its claims.
+// A restore may forget here, since both stores that confirmed an entry can be old.
 func TestASiteWhoseStoresConfirmByThemselvesMayGoBack(t *testing.T) {
 	t.Parallel()
 	for name, b := range twinBounds() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			states, found := newModel(b, rules{}).search(electedWithout, strandsAStore, restoreBoasts, servesWithout)
+			states, found := newModel(b, rules{}).search(electedWithout, strandsAStore, restoreBoasts, servesWithout, servesOutrun)
 			if t.Log(states, "states"); found != "" {
 				t.Error(found)
 			}

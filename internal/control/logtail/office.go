@@ -191,7 +191,7 @@ func (o *office) consent(said func(*store) word) bool {
 
 // inDoubt reports whether this leader may lack a confirmed entry, for all that the stores have said.
 func (o *office) inDoubt(said func(*store) word) bool {
-	return (o.doubted || o.unproven) && !o.proved && o.couldHide(said)
+	return (o.doubted || o.unproven) && !o.proved && len(o.suspects(said)) > 0
 }
 
 // claimed notes that a store now takes no earlier leader's entries.
@@ -355,6 +355,10 @@ func (o *office) awaitsProof() error {
 		return nil
 	}
 	hiders := o.hiders(atBest)
+	if len(hiders) == 0 {
+		return fmt.Errorf("the matchmakers confirm nothing until you vouch for some stores, since %w. If their disks are not old copies, "+
+			"run `tess admin quorum lost NAME` for each, which leaves it in use: %s", errTwins, strings.Join(o.twins(atBest), ", "))
+	}
 	return fmt.Errorf("after this start, the matchmakers confirm nothing while the silent stores could know more than they. Start those on their own disks. "+
 		"If they are gone, and no matchmaker's disk is an old copy, run `tess admin quorum lost NAME` for each: %s", o.troublesOf(func(s *store) bool { return hiders[s] }))
 }

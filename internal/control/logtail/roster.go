@@ -91,9 +91,12 @@ func (o *office) declareLost(name string) error {
 	if s == nil {
 		return fmt.Errorf("no store is named %q", name)
 	}
-	awaited := o.inDoubt(whenJudged) && o.hiders(whenJudged)[s]
+	awaited := o.inDoubt(whenJudged) && o.suspects(whenJudged)[s]
 	emptied := awaited && whenJudged(s) == forgetful
-	if o.counts(s) && !failed(s.trouble) && !emptied {
+	if awaited && whenJudged(s) == restarted && !failed(s.trouble) { // a twin, whose disk the operator vouches for
+		s.excused = true
+		return nil
+	} else if o.counts(s) && !failed(s.trouble) && !emptied {
 		return fmt.Errorf("%s is answering, so it is not lost", name)
 	}
 	if o.ledger.GetRoster() == nil && !awaited {

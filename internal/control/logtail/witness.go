@@ -37,9 +37,16 @@ func (o *office) worth(name string, s *api.TailStanding) word {
 	return restarted
 }
 
-// couldHide reports whether two stores could have confirmed an entry of which none has spoken. Those that are not on this roster may be on a later one.
-func (o *office) couldHide(said func(*store) word) bool {
-	return len(o.hiders(said)) > 0
+// suspects returns the stores that could have confirmed an entry of which none has spoken. Those that are not on this roster may be on a later one.
+// A paused leader may have had twins confirm one since they testified, so the leader of a new era doubts them as the testimony did.
+func (o *office) suspects(said func(*store) word) map[*store]bool {
+	found := o.hiders(said)
+	for _, name := range o.twins(said) {
+		if s := o.stores[name]; o.unproven && !s.excused {
+			found[s] = true
+		}
+	}
+	return found
 }
 
 // hiders returns the stores that are silent or have lost their copy, and that could hide an entry with some other.

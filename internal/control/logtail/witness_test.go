@@ -39,12 +39,15 @@ func proofs() map[string]bool {
 	}
 }
 
+// hasTwins reports whether the first two of fourStoresAtThreeSites may have confirmed an entry by themselves, and gone back.
+func hasTwins(answers string) bool { return !strings.Contains(answers[:2], "c") && answers[2:] != "cc" }
+
 func TestTheStoresTestifyUnlessASilentOneAndAnOldOneCouldHideAnEntry(t *testing.T) {
 	for answers, want := range proofs() {
 		o := newOffice(&api.TailPoint{Group: 1, Term: 1, Index: 9}, &Ledger{Roster: rosterOf(fourStoresAtThreeSites()...)}, false)
 		o.list(fourStoresAtThreeSites(), 0)
 		got, err := o.testimony(o.spell(answers))
-		if twins := want && !strings.Contains(answers[:2], "c") && answers[2:] != "cc"; twins != errors.Is(err, errTwins) {
+		if twins := want && hasTwins(answers); twins != errors.Is(err, errTwins) {
 			t.Errorf("the answers %s give %v", answers, err)
 		} else if twins {
 			continue
@@ -82,7 +85,8 @@ func (o *office) claimAll(heard map[string]*api.TailStanding) {
 func TestALeaderInDoubtNeedsTheSameProofOrAnOperatorsWord(t *testing.T) {
 	for answers, want := range proofs() {
 		o := inNewEra(t)
-		heard := o.spell(answers)
+		heard, twins := o.spell(answers), hasTwins(answers)
+		want = want && !twins // bug 8782
 		if o.claimAll(heard); o.inOffice() != want {
 			t.Errorf("after the answers %s, it is in office: %t", answers, !want)
 		}
@@ -90,7 +94,12 @@ func TestALeaderInDoubtNeedsTheSameProofOrAnOperatorsWord(t *testing.T) {
 			continue
 		}
 		for i, answer := range answers {
-			if name := fmt.Sprint(i); answer == 'r' && o.declareLost(name) == nil {
+			if name := fmt.Sprint(i); twins && i < 2 {
+				check(o.declareLost(name))
+				if answer == 'r' && o.store(name).declaredLost {
+					t.Errorf("of the answers %s, store %s loses its seat", answers, name)
+				}
+			} else if answer == 'r' && o.declareLost(name) == nil {
 				t.Errorf("of the answers %s, store %s may be declared lost", answers, name)
 			} else if err := o.awaitsProof(); err != nil && strings.Contains(err.Error(), name+": ") {
 				check(o.declareLost(name))
@@ -114,7 +123,7 @@ func TestRemovingOneSilentStoreDoesNotSpeakForAnother(t *testing.T) {
 
 func TestAStoreThatJoinsLaterRaisesNoDoubt(t *testing.T) {
 	o := inNewEra(t)
-	o.claimAll(o.spell("rrrr"))
+	o.claimAll(o.spell("rcrr"))
 	if o.list(append(fourStoresAtThreeSites(), &api.Node{Name: "silent"}), 7); !o.inOffice() {
 		t.Error("the leader waits for it")
 	}
