@@ -70,7 +70,7 @@ func (s *Scheduler) holdup(j *state.Job, r *state.Region, pick int) Holdup {
 		}
 		p := pilots[pick%len(pilots)]
 		switch {
-		case p.Free.Cores == 0 || !j.Need.Within(p.Free.Resources) || !g.Suits(p, j):
+		case p.Free.Cores == 0 || !j.Need.Within(p.Free.Resources) || !j.Class.TaggedBy(p.Shape) || !g.Suits(p, j):
 			continue
 		case spot.Choked || !j.Need.Band.Within(g.WritingBand(p)): // and so its inputs are not sent for
 			return NoWayOut

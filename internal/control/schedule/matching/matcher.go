@@ -151,9 +151,10 @@ func (m *Matcher) outgrown(j *state.Job, p *state.Pilot) bool {
 	return true
 }
 
-// Takes reports whether p may start j now, if j fits.
+// Takes reports whether p may start j now, if j fits. That it fits does not say that p has its tags, of which a Size has only a filter.
 func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
-	return p.Serves(j) && j.Task.KeptUntil <= m.Now && !j.Task.Owner.Capped && !m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, p.Shape.Region)
+	return j.Class.TaggedBy(p.Shape) && p.Serves(j) && j.Task.KeptUntil <= m.Now && !j.Task.Owner.Capped &&
+		!m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, p.Shape.Region)
 }
 
 // choose returns the job that p should start now, if any.
