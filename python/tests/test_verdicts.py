@@ -1,6 +1,7 @@
 """A map has one verdict, which outlives its session and which everything that uses its outputs heeds."""
 
 import functools
+import glob
 import os
 import shutil
 import struct
@@ -382,6 +383,26 @@ def test_a_map_is_judged_by_its_working_folder_as_it_was(gate, tmp_path, monkeyp
     with pytest.raises(tess.TaskFailed, match=f"cannot see {folder}/cut") if name == "cut" else nullcontext():
         assert task.result() == 7600
     assert not folder.exists()
+
+
+@pytest.mark.parametrize("pattern", ["*/gain", "**/gain"])
+@pytest.mark.parametrize("gone", ["log", "gain", "old/gain"])
+def test_a_file_that_has_gone_counts_only_if_a_pattern_fits_it(gate, tmp_path, monkeypatch, pattern, gone):
+    monkeypatch.chdir(tmp_path)
+    for path in (tmp_path / "sent/gain", tmp_path / gone):
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    task = tess.map(lambda _: tess.Max(len(glob.glob(pattern, recursive=True))), "tree", send="sent", after=gate[0])
+    shutil.rmtree("old") if "/" in gone else os.remove(gone)
+    gate[1]()
+    is_lacked = "/" in gone or (gone, pattern) == ("gain", "**/gain")
+    with pytest.raises(tess.TaskFailed, match="cannot see") if is_lacked else nullcontext():  # bug 8807
+        assert task.result() == 1
+
+
+def test_a_python_that_was_built_for_an_old_c_library_can_check_a_map(monkeypatch):
+    monkeypatch.delattr(os, "O_PATH", raising=False)  # bug 8809
+    assert tess.map(count, "tree").result() == 3800
 
 
 @pytest.mark.parametrize("is_alive", [True, False])

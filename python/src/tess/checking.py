@@ -161,6 +161,7 @@ class Caller:
         self._working, self._inode = os.getcwd(), os.stat(".").st_ino
         self._names = set(os.listdir())
         self._reachable = set(filter(os.path.exists, self._names))  # which leaves out broken links
+        self._folders = set(filter(os.path.isdir, self._reachable))
         self._sources = [one.file for one in sent.plan.sources.values() if one.file]
         self.number, self.doubt = 0, ""  # of its judge: see api.Verdict
         self._consent = mmap.mmap(-1, 8)  # which all its forks share
@@ -208,7 +209,8 @@ class Caller:
             path for path in paths if not os.path.lexists(path) and not ledger.is_cache(path[len(self._working) :])
         ):
             for pattern, found, inode in lacks:
-                top = "/".join(pattern.split("/")[: path.count("/") + 1])
+                is_folder = os.path.basename(path) in self._folders  # which may have held anything
+                top = "/".join(pattern.split("/")[: path.count("/") + 1]) if is_folder else pattern.replace("/**/", "/")
                 was_seen = inode == self._inode or any(places.is_within(one, [path]) for one in found)
                 is_module = pattern.endswith("/__init__.py")  # of a namesake, which an import looks for in vain
                 if fnmatch.fnmatchcase(path, top) and not was_seen and not is_module:

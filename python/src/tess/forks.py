@@ -26,6 +26,7 @@ from tess.places import call, mount, unshare
 _MOUNT_SETATTR, _AT_RECURSIVE, _READ_ONLY = 442, 0x8000, (ctypes.c_uint64 * 4)(1)
 _NEW_NETWORK, _SOFT_PAUSE = 0x40000000, 1
 _SET_INTERFACE, _LOOPBACK_UP = 0x8914, struct.pack("16sh22x", b"lo", 1)
+_O_PATH = 0o10000000  # which os lacks in a Python that was built for an old C library, as many of conda's were
 _TICK = 0.05  # seconds
 
 _parent: Connection | None = None  # in a fork that `run` has made
@@ -234,7 +235,7 @@ def shield(port: int = 0, working: str = "") -> Callable[[], None]:
         mount("tess", "/dev/shm", 0, "tmpfs")
     except OSError as error:
         raise Failed(f"cannot be run, since this machine could not keep its writes from your files ({error})") from None
-    for folder, real in [(name, os.open(name, os.O_PATH)) for name in sorted(filter(os.path.isdir, folders))]:
+    for folder, real in [(name, os.open(name, _O_PATH)) for name in sorted(filter(os.path.isdir, folders))]:
         with suppress(OSError):  # it has mounts in it
             upper, work = (tempfile.mkdtemp(dir="/dev/shm") for _ in range(2))
             mount("tess", folder, 0, "overlay", f"userxattr,lowerdir=/dev/fd/{real},upperdir={upper},workdir={work}")

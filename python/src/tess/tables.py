@@ -68,6 +68,9 @@ def join(a: Joined, b: Joined, where: str) -> Joined:
     table.index = labels = first.append(second)
     if _is_numbered(labels):  # which they only seem to be
         table.index = pd.Index(labels.to_numpy())
-    elif _is_bare(labels) and not labels.is_unique:
-        table.index = pd.MultiIndex.from_arrays([labels, np.arange(len(labels))], names=[None, ROW])
+    elif _is_bare(labels):
+        codes, distinct = labels.factorize(sort=True)
+        if len(distinct) < len(labels):  # from_arrays would also hash and sort all the places, at each join
+            levels, places = [distinct, pd.RangeIndex(len(labels))], np.arange(len(labels))
+            table.index = pd.MultiIndex(levels, [codes, places], names=[None, ROW], verify_integrity=False)
     return Joined(table)
