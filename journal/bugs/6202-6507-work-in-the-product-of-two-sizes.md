@@ -21,6 +21,7 @@ The machine was busier for the first row, so only the growth is sure. In the tes
 
 **What is left.** A command still reads the plans of a source's failed jobs once, if there are no more of them than the merge allows. Planning a retry, which only its caller waits for, still asks every earlier retry about each job.
 
-**Tests.** `TestMergesOfAFailedTaskShareOneLookAtItsJobs` (630 scans before, against 63 for two merges), `TestAMergeTakesItsSourcesStepsFromTheLog` and `BenchmarkRetryAfterOthers`. The retry has no test that fails by itself, since only its time has changed.
+**Tests.** `TestMergesOfAFailedTaskShareOneLookAtItsJobs` (630 scans before, against 63 for two merges), `TestAMergeTakesItsSourcesStepsFromTheLog` and `BenchmarkRetryAfterOthers`.
+`TestARetryLooksAtOnePageForEachSingleRetryBeforeIt` counts the states that a retry reads. With the old walk put back, those were 268,800 for 12,800 jobs.
 
 **Cost.** Steps are counted at every submission. The total is logged only once every matchmaker is past 0.9.

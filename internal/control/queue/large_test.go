@@ -87,6 +87,26 @@ func takeOverJobs(task uint64, earlier int, first, end uint32) *Command {
 	return submitCommand(&Submit{Info: info, Seal: seal})
 }
 
+// Bug 6507.
+func TestARetryLooksAtOnePageForEachSingleRetryBeforeIt(t *testing.T) {
+	const jobs, singles = 50 * statePage, 20
+	m := newMember(t)
+	task := m.submitAfter("ada", jobs)
+	m.check(m.do(&Command{Kind: &Command_Control{&Control{Action: Control_ACTION_HOLD, Task: task}}}).Err)
+	for n := range uint32(singles) {
+		job := jobs - 1 - n*statePage
+		m.check(m.do(takeOverJobs(task, int(n), job, job+1)).Err)
+	}
+	whole, looks := takeOverJobs(task, singles, 0, jobs), 0
+	for range (&step{Queue: m.q}).earlierJobs(whole.GetSubmit().GetInfo()) {
+		looks++
+	}
+	if looks < jobs || looks > jobs+singles*statePage {
+		t.Errorf("it looks at %d states, for %d jobs and %d single retries", looks, jobs, singles)
+	}
+	m.check(m.do(whole).Err) // which is refused unless it finds each job once
+}
+
 // BenchmarkRetryAfterOthers applies a retry of a whole held task. Its time should not depend on the single retries before it.
 func BenchmarkRetryAfterOthers(b *testing.B) {
 	const jobs = 1_000_000

@@ -251,8 +251,20 @@ func (s *step) arrange(t *task, seal *Seal) {
 }
 
 // overtaken yields the jobs that a retry would take from the tasks before it, where they have not ended.
-// Those tasks are the ones of now, and their jobs are read as they are yielded. Each is gone through as far as it has jobs.
 func (s *step) overtaken(info *Info, seal *Seal) iter.Seq[jobOf] {
+	earlier, unused := s.earlierJobs(info), Bits(seal.GetAbsent())
+	return func(yield func(jobOf) bool) {
+		for j, at := range earlier {
+			if !at.ended() && !unused.has(j.job) && !yield(j) {
+				return
+			}
+		}
+	}
+}
+
+// earlierJobs yields all that a retry must look at to find those. The tasks are the ones of now, and their jobs are read as they are yielded.
+// Each is gone through as far as it has jobs.
+func (s *step) earlierJobs(info *Info) iter.Seq2[jobOf, phase] {
 	var chain []*task
 	if original := info.GetRetryOf(); info.GetTakesOver() > 0 {
 		for _, id := range append([]uint64{original}, s.progressOf(original).GetRetries()...) {
@@ -261,14 +273,13 @@ func (s *step) overtaken(info *Info, seal *Seal) iter.Seq[jobOf] {
 			}
 		}
 	}
-	unused := Bits(seal.GetAbsent())
-	return func(yield func(jobOf) bool) {
+	return func(yield func(jobOf, phase) bool) {
 		for _, t := range chain {
 			for job, st := range t.states.all() {
 				if job >= info.GetSpan() {
 					break
 				}
-				if !st.phase().ended() && !unused.has(job) && !yield(jobOf{t, job}) {
+				if !yield(jobOf{t, job}, st.phase()) {
 					return
 				}
 			}
