@@ -49,7 +49,7 @@ Shares are of the profiles before the change. Only signing was measured by itsel
 | Two names are no longer formatted for each report. | 2.4% of the loop |
 | A task's running time is summed in a field, and not in a map. | 1% of the loop |
 
-Shared signatures make each token about 130 bytes longer, by the length of its path. So they are used only while a relay has room for 4 kB for each answer, and a thin link with a backlog gets what it did before.
+Shared signatures make each token about 170 bytes longer, by the length of its path and [a random sibling](bugs/8881-8882-shared-signatures.md), which was added after these measurements. So they are used only while a relay has room for 4 kB for each answer, and a thin link with a backlog gets what it did before.
 
 The builds before and after ran at the same time with 60,000 pilots, so that both met the same noise, once. The leader's time for a commit fell from 352 to 274 µs, and the loop's from 48 to 45. They made 6,300 and 7,100 commits a second.
 

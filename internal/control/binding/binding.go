@@ -28,7 +28,7 @@ type Builder struct {
 	Nodes func() []*api.NodeState
 	// Secret, if set, is what the keys of saves are made from. It must outlast rotations and restores, as saves do.
 	Secret []byte
-	// Together has bindings share their signatures, which are a third of their cost. Each token is then about 130 bytes longer,
+	// Together has bindings share their signatures, which are a third of their cost. Each token is then about 170 bytes longer,
 	// and Build leaves them empty until Flush.
 	Together bool
 
@@ -63,8 +63,25 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) { return b.buil
 // Flush completes the bindings that have been built Together.
 func (b *Builder) Flush() { b.batch.Flush() }
 
+// Unsigned counts the tokens that a binding which was built Together still lacks, or one more.
+func Unsigned(b *api.Binding) int {
+	n := 3 // for its output, its saves and its parts
+	inputs := slices.Concat(b.GetInputs(), b.GetBundle().GetPacks(), b.GetImage().GetPacks(), b.GetSoftware().GetTree().GetPacks())
+	for _, named := range slices.Concat(b.GetWith(), b.GetFriends()) {
+		inputs = append(inputs, named.GetInputs()...)
+	}
+	for _, in := range inputs {
+		if in.GetCapability() == "" {
+			n++
+		}
+	}
+	return n
+}
+
 func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
-	if !b.Together {
+	if b.Together {
+		b.batch.Apart = true
+	} else {
 		defer b.Flush()
 	}
 	v, err := b.view(id.GetTask())

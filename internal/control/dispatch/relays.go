@@ -171,7 +171,7 @@ const (
 	// roomyAnswer is the room for each answer from which a relay's link counts as cheaper than the leader's signatures.
 	roomyAnswer = 4000
 	// sharedToken is about the size of a token whose signature covers as many others as it can.
-	sharedToken = 550
+	sharedToken = 600
 )
 
 // reveal completes the first answers, or all, with their bindings. A pilot that gets only some of its own gets the rest when it asks again.
@@ -218,7 +218,7 @@ func (s *Service) reveal(answers []*answer, room int, settled func()) (out []*ap
 				}
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
 				if bytes += proto.Size(b); together {
-					bytes += (len(b.GetInputs()) + 2) * sharedToken
+					bytes += binding.Unsigned(b) * sharedToken
 				}
 			}
 			out = append(out, &api.Answer{Incarnation: a.to.id, Response: a.response})

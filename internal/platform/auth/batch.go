@@ -14,6 +14,9 @@ import (
 
 // A Batch makes tokens that share signatures. It suits one goroutine.
 type Batch struct {
+	// Apart is for tokens that different servers will be shown. It makes each 43 bytes longer, so that none leads to another.
+	Apart bool
+
 	ring   *keySet
 	holder *api.Claims
 	drafts []draft
@@ -68,7 +71,7 @@ func (b *Batch) Flush() {
 		for i, d := range drafts {
 			leaves[i] = leaf(d.key.Audience, d.claims, d.body)
 		}
-		for i, proof := range by.prove(leaves) {
+		for i, proof := range by.prove(leaves, b.Apart) {
 			if claims := drafts[i].claims; claims.GetRole() == api.Role_ROLE_PILOT {
 				proof.Seal = by.sealSession(claims, claims.GetOnlyUser())
 			}

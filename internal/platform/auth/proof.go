@@ -18,6 +18,8 @@ package auth
 // A seal is an HMAC under a key that is derived from the control key. It serves wherever only the leader checks, at a fiftieth of
 // a signature's cost. A store is given its own sealing key and no other's, so it cannot vouch for a second copy.
 // One signature covers up to 32 tokens: it is of the root of a hash tree, and each token carries its path to that root.
+// Claims are easy to guess, so a server that is shown one token could work out the paths of others in its tree.
+// Where those are of other jobs, each path therefore begins with a random sibling, which only its own token tells (Batch.Apart).
 //
 // A server's own token is shown to servers that may be less trusted, so it counts only on a connection that was made with that
 // server's certificate (package node). A capability counts for whoever has it, for just what it names.
@@ -25,6 +27,7 @@ package auth
 import (
 	"crypto/ed25519"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"math/bits"
 	"slices"
@@ -118,10 +121,15 @@ func parent(a, b []byte) digest {
 }
 
 // prove signs some leaves together.
-func (s *signer) prove(level []digest) []*api.Proof {
-	proofs, longestPath := make([]*api.Proof, len(level)), bits.Len(uint(len(level)-1))*sha256.Size
+func (s *signer) prove(level []digest, apart bool) []*api.Proof {
+	proofs, longestPath := make([]*api.Proof, len(level)), (1+bits.Len(uint(len(level)-1)))*sha256.Size
 	for i := range proofs {
-		proofs[i] = &api.Proof{KeyId: s.control.Id, Path: make([]byte, 0, longestPath)}
+		p := &api.Proof{KeyId: s.control.Id, Path: make([]byte, 0, longestPath)}
+		if proofs[i] = p; apart {
+			p.Path = p.Path[:sha256.Size]
+			_, _ = rand.Read(p.Path) // never fails
+			level[i] = parent(level[i][:], p.Path)
+		}
 	}
 	for depth := 0; len(level) > 1; depth++ {
 		for i, p := range proofs {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -122,5 +123,40 @@ func TestTokensWithoutProofsAreRefused(t *testing.T) {
 	old := cache.Sign(Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY}) // as release 0.8 makes them
 	if _, err := cache.Verify(Data, old); err == nil {
 		t.Error("a cache has made a capability")
+	}
+}
+
+// Bug 8881.
+func TestAStoreCannotWorkOutATokenFromItsNeighbourInATree(t *testing.T) {
+	leader, rogue, honest := ring(api.Role_ROLE_MATCHMAKER, 1), granted(api.Role_ROLE_STORE, "a", 1), granted(api.Role_ROLE_STORE, "b", 1)
+	reads := func(prefix string) *api.Claims {
+		return &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix}
+	}
+	for _, apart := range []bool{false, true} {
+		var shown, other string
+		batch := leader.Batch()
+		batch.Apart = apart
+		batch.Sign(&shown, Store, reads("task/1/"))
+		batch.Sign(&other, Store, reads("task/2/"))
+		batch.Flush()
+		if _, err := honest.Verify(Store, other); err != nil {
+			t.Fatal(err)
+		}
+		signed, _, _, _ := split(shown)
+		proof := peek(t, shown).GetProof()
+		own, salt := leaf(string(Store), reads(""), signed[:len(signed)-proofSize(proof)]), proof.GetPath()[:len(proof.GetPath())-sha256.Size]
+		if apart {
+			own = parent(own[:], salt)
+		}
+		made := false
+		for _, path := range [][]byte{own[:], slices.Concat(salt, own[:])} {
+			guess := reads("task/2/")
+			guess.Proof = &api.Proof{KeyId: proof.GetKeyId(), Signature: proof.GetSignature(), Path: path}
+			_, err := honest.Verify(Store, rogue.Sign(Store, guess))
+			made = made || err == nil
+		}
+		if made == apart {
+			t.Errorf("apart: %t, and the other token could be made: %t", apart, made)
+		}
 	}
 }
