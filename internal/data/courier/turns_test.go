@@ -37,7 +37,7 @@ func TestADeliveryWaitsForItsTurnOnAThinLinkAndGivesItBack(t *testing.T) {
 	if err != nil || readErr != nil {
 		t.Fatal(err, readErr)
 	}
-	order := &api.DeliveryOrder{Consignments: []*api.Consignment{{Subfolder: "0", Stored: &api.Stored{ManifestHash: p.Hash[:], Size: 1}}}}
+	order := &api.DeliveryOrder{Destination: &api.Destination{Name: "lustre"}, Consignments: []*api.Consignment{{Subfolder: "0", Stored: &api.Stored{ManifestHash: p.Hash[:], Size: 1}}}}
 	trip := &trip{Courier: New(n, oneObject(object), nil, turns), order: order, folder: to.In("skim", func() {}), moved: func() {}}
 	deliver := func(ctx context.Context) error {
 		_, err := trip.carry(ctx, order.GetConsignments()[0], &api.Consigned{})
@@ -49,13 +49,21 @@ func TestADeliveryWaitsForItsTurnOnAThinLinkAndGivesItBack(t *testing.T) {
 	}
 
 	_, repaired, _ := turns.Await(t.Context(), "r0", 1, func() {})
+	_, wentElsewhere, _ := turns.AwaitAs(t.Context(), "other", "r0", 1, func() {})
+	_, wentBefore, _ := turns.AwaitAs(t.Context(), "lustre", "r0", 1, func() {})
 	impatient, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	if err := deliver(impatient); !errors.Is(err, context.DeadlineExceeded) || delivered() {
-		t.Fatalf("beside a repair that fills the link it ended with %v", err)
+		t.Fatalf("beside a delivery that fills its destination's share it ended with %v", err)
+	}
+	wentBefore()
+	patient, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := deliver(patient); err != nil || !delivered() {
+		t.Fatalf("beside a repair and another destination's delivery it ended with %v; delivered is %t", err, delivered())
 	}
 	repaired()
-	if err := deliver(t.Context()); err != nil || !delivered() || !turns.Clear("r0", 0) {
-		t.Errorf("it ended with %v; delivered is %t, and the link's being clear %t", err, delivered(), turns.Clear("r0", 0))
+	if wentElsewhere(); !turns.Clear("r0", 0) {
+		t.Error("it has kept its turn")
 	}
 }
