@@ -522,6 +522,7 @@ func (x *ReturnRequest) GetRelaySession() string {
 type ReturnResponse struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Verdicts      []ReturnResponse_Verdict `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=tess.v1.ReturnResponse_Verdict" json:"verdicts,omitempty"` // one for each sighting
+	AskAgain      bool                     `protobuf:"varint,2,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`                            // another relay has stopped carrying, so other verdicts may have changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +562,13 @@ func (x *ReturnResponse) GetVerdicts() []ReturnResponse_Verdict {
 		return x.Verdicts
 	}
 	return nil
+}
+
+func (x *ReturnResponse) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
 }
 
 // LedgerEntry is one change to what a relay keeps on its disk. It has exactly one field.
@@ -675,9 +683,10 @@ const file_api_stock_proto_rawDesc = "" +
 	"\tno_stores\x18\x06 \x01(\bR\bnoStores\"e\n" +
 	"\rReturnRequest\x12/\n" +
 	"\tsightings\x18\x01 \x03(\v2\x11.tess.v1.SightingR\tsightings\x12#\n" +
-	"\rrelay_session\x18\x02 \x01(\tR\frelaySession\"\x99\x01\n" +
+	"\rrelay_session\x18\x02 \x01(\tR\frelaySession\"\xb6\x01\n" +
 	"\x0eReturnResponse\x12;\n" +
-	"\bverdicts\x18\x01 \x03(\x0e2\x1f.tess.v1.ReturnResponse.VerdictR\bverdicts\"J\n" +
+	"\bverdicts\x18\x01 \x03(\x0e2\x1f.tess.v1.ReturnResponse.VerdictR\bverdicts\x12\x1b\n" +
+	"\task_again\x18\x02 \x01(\bR\baskAgain\"J\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_SETTLED\x10\x01\x12\x11\n" +

@@ -46,6 +46,7 @@ type relay struct {
 	owes      bool    // it says that it has more of its ledger to return
 	cleared   float64 // it has said that it owes nothing, after it had read this time on the leader's clock
 	returned  float64 // when it last returned some of its ledger
+	carrying  bool    // it has been told to carry outputs, and no other relay that it has stopped
 }
 
 // maxInputs ends a pull's bindings. Each input takes about a kilobyte on its way through the leader and the relay.

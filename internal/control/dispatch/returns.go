@@ -14,7 +14,7 @@ import (
 // returns takes what relays have seen while they heard no leader.
 type returns struct{ *reconciler }
 
-// vouchLeases is how long a relay's word keeps an attempt from being given up, and its parked output from being given to another relay.
+// vouchLeases is how long a relay's word keeps an attempt from being given up.
 const vouchLeases = 2
 
 // sighted is what relays have said of an attempt.
@@ -30,6 +30,23 @@ type sighted struct {
 // keeps reports whether a relay still stands by the reports that it has returned. Any call of Return says so, unless the leader refuses them all.
 func (r returns) keeps(rel *relay) bool {
 	return r.now < min(rel.heard, max(rel.returned, r.contact[rel.region].refused))+vouchLeases*r.lease()
+}
+
+// stillCarries reports whether the outputs that a relay was told to carry are left to it. A second carrier costs only bytes,
+// so one that is not heard beside the others gets half a lease. A call of release 0.9 has no relay to be heard.
+func (r returns) stillCarries(rel *relay) bool {
+	unheard := rel.vouches && r.now > max(rel.heard, r.contact[rel.region].back)+r.lease()/2
+	return r.keeps(rel) && !unheard
+}
+
+// relieve reports, once for each, that a relay of a region has stopped carrying. The others may not ask for their verdicts for minutes.
+func (r returns) relieve(region string) (some bool) {
+	for _, rel := range r.relays {
+		if rel.region == region && rel.carrying && !r.stillCarries(rel) {
+			rel.carrying, some = false, true
+		}
+	}
+	return some
 }
 
 // Return implements api.StocksHandler.
@@ -55,8 +72,10 @@ func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.Return
 			verdicts[i] = api.ReturnResponse_VERDICT_SETTLED
 		}
 	}
+	resp := &api.ReturnResponse{Verdicts: verdicts}
 	r.post(func() {
 		rel := returns{r}.caller(auth.Caller(ctx), req.GetRelaySession())
+		resp.AskAgain = returns{r}.relieve(rel.region)
 		returns{r}.expectOthers()
 		for i, sighting := range req.GetSightings() {
 			if verdicts[i] != api.ReturnResponse_VERDICT_SETTLED {
@@ -68,7 +87,7 @@ func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.Return
 	if logged, err := await(ctx, r, answer); !logged {
 		return nil, unavailable(cmp.Or(err, errNotLeading))
 	}
-	return &api.ReturnResponse{Verdicts: verdicts}, nil
+	return resp, nil
 }
 
 // caller returns the relay that is returning sightings. One of release 0.9 names no session, and so each of its calls stands only for itself.
@@ -132,10 +151,10 @@ func (r returns) take(rel *relay, s *api.Sighting, short bool, verdict *api.Retu
 // If none can, the job runs again, unless a new output could not be stored either.
 func (r returns) carries(rel *relay, a *attempt, s *api.Sighting) bool {
 	stuck := s.GetStuck()
-	if other := a.carrier; other != nil && other.name != rel.name && r.keeps(other) && (stuck || a.stuckSince == 0) {
+	if other := a.carrier; other != nil && other.name != rel.name && r.stillCarries(other) && (stuck || a.stuckSince == 0) {
 		return false
 	}
-	a.carrier, a.stuckSince = rel, cmp.Or(a.stuckSince, r.now)
+	a.carrier, a.stuckSince, rel.carrying = rel, cmp.Or(a.stuckSince, r.now), true
 	wait := r.settings.GetMaxWaitS()
 	switch {
 	case !stuck:

@@ -14,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/crossing"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node/nodetest"
 )
@@ -54,6 +55,29 @@ func TestParkedOutputsTakeTurnsOnTheLinkTheSmallestFirst(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each takes one round trip, and all together would fill a hundredth of the link for a second.
+func TestSmallParkedOutputsFillAFastLink(t *testing.T) {
+	n := nodetest.New(t, &api.Settings{LeaseS: 60}).Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
+	const outputs, size, roundTrip = 2000, 5000, 150 * time.Millisecond
+	var perSecond float64
+	synctest.Test(t, func(*testing.T) {
+		d := &api.Directory{Layout: &api.Layout{Regions: []*api.Region{{Name: "r0", LinkBytesPerS: 1e9}}}}
+		rt := &returner{relay: &relay{node: n}, turns: make(chan struct{}, carriers), crossings: crossing.New(n.Role, n.Region, func() *api.Directory { return d })}
+		began := time.Now()
+		for range outputs {
+			rt.working.Go(func() {
+				if _, done, err := rt.awaitTurn(context.Background(), size, 0); err == nil {
+					time.Sleep(roundTrip)
+					done()
+				}
+			})
+		}
+		rt.working.Wait()
+		perSecond = outputs / time.Since(began).Seconds()
+	})
+	bugtest.Shows(t, perSecond < 110, "8841: a relay carries only 16 outputs in a round trip, however small they are", perSecond)
 }
 
 // slowToFail is a cache that takes three seconds to fail for any job but the first, whose output it lacks.

@@ -98,8 +98,7 @@ func (rt *returner) next(room int) *stock.Part {
 	if rt.owed != nil || rt.ledger.Asking() || sightings == 0 {
 		rt.asked = time.Now()
 	} else if time.Since(rt.asked) >= max(gap, (askingShare-1)*rt.asking) {
-		rt.ledger.AskAgain()
-		rt.asked, rt.asking = time.Now(), 0
+		rt.askAgain()
 	}
 	part := rt.ledger.NextPart(maxBatch, room)
 	if len(part.Sightings) > 0 {
@@ -110,6 +109,11 @@ func (rt *returner) next(room int) *stock.Part {
 		return nil
 	}
 	return rt.ledger.NextPart(0, 0)
+}
+
+func (rt *returner) askAgain() {
+	rt.ledger.AskAgain()
+	rt.asked, rt.asking = time.Now(), 0
 }
 
 // tell returns a part of the ledger, and follows the leader's verdicts.
@@ -137,6 +141,9 @@ func (rt *returner) tell(ctx context.Context, line int, part *stock.Part, via *s
 				rt.settle(ctx, s)
 			}
 			rt.follow(ctx, s.GetReport(), verdict == api.ReturnResponse_VERDICT_CARRY && rt.ledger.Parked(s.GetReport().GetId()))
+		}
+		if resp.GetAskAgain() {
+			rt.askAgain()
 		}
 		if rt.paid = time.Now(); rt.owed != nil && !rt.ledger.Owes() {
 			close(rt.owed)

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/stock"
@@ -69,5 +70,27 @@ func TestACarriedOutputStaysOnTheCachesUntilTheLeaderHasSettledIt(t *testing.T) 
 		if tell(slowLeader{meanwhile: func() {}, verdict: verdict}); int(discards.Load()) != want {
 			t.Errorf("after %v it was discarded %d times", verdict, discards.Load())
 		}
+	}
+}
+
+// relievingLeader says that another relay has stopped carrying.
+type relievingLeader struct{ api.StocksClient }
+
+func (relievingLeader) Return(context.Context, *api.ReturnRequest) (*api.ReturnResponse, error) {
+	return &api.ReturnResponse{AskAgain: true}, nil
+}
+
+// Bug 8840. Its last questions took a minute, so it would ask the next in nine.
+func TestARelayAsksForItsVerdictsOnceAnotherHasStoppedCarrying(t *testing.T) {
+	rt, tell, _ := withParked(t, &api.AttemptID{Task: 1, Attempt: 1})
+	tell(slowLeader{meanwhile: func() {}})
+	rt.led, rt.heard, rt.asked, rt.asking = true, time.Now(), time.Now().Add(-time.Minute), time.Minute
+	if part := rt.next(1 << 20); part != nil {
+		t.Fatalf("it asks about %v for no reason", part.Sightings)
+	}
+	rt.returns = relievingLeader{}
+	rt.tell(t.Context(), 0, rt.ledger.NextPart(0, 0), new(sender))
+	if part := rt.next(1 << 20); part == nil || len(part.Sightings) != 1 {
+		t.Errorf("it asks about %v", part)
 	}
 }
