@@ -2,7 +2,8 @@
 """Loads a region's two relays with simulated pilots, through a cut and after it. See limits-relay.md.
 
 Run it as root from the repository's root, with a fresh `tess` on PATH. It exits 3 if finished or running work was
-thrown away, or slots stay idle. PILOTS (20,000), TASKS (1), LOSS (0.01) and AFTER (180 seconds) set the load.
+thrown away, or slots are idle a minute after the cut.
+PILOTS (20,000), TASKS (1), LOSS (0.01) and AFTER (180 seconds) set the load.
 FAULTS=1 also kills the leader during the cut, and a relay as the cut ends.
 The lease is the default. The link has 150 ms, and 100 Mb/s for each 20,000 pilots."""
 
@@ -70,10 +71,12 @@ def main():
         g.heal(rules)
         crowd.tell("cut", 0)
         crowd.tell("add", 0.3 * PILOTS)
-        watch("after", setting("AFTER", 180))
+        watch("after", 60)
+        idle = crowd.totals["pilots"] - crowd.totals["computing"]  # bug 8842
+        watch("after", setting("AFTER", 180) - 60)
         g.say("grid", "--check", lines=8)
         again, stopped = (crowd.totals[name] - before[name] for name in ("again", "stopped_first"))
-        idle = crowd.totals["pilots"] - crowd.totals["computing"]
+        idle = max(idle, crowd.totals["pilots"] - crowd.totals["computing"])
         if again or stopped or idle > PILOTS / 20:
             return f"{again:.0f} finished jobs ran again, {stopped:.0f} others were lost, and {idle:.0f} slots idle"
 

@@ -49,5 +49,5 @@ The changes were not measured one at a time, and the real night has not been run
 
 - A region's requests wait until its ledger has crossed, so that its pilots are not given small tasks that they have run.
 - A relay carries 16 outputs at once, which is about 85 small ones a second at 150 ms. The relay that returns an output first gets to carry it, so one relay may get nearly all.
-- If that relay dies, the other takes over only when it next asks for verdicts. With 20,000 outputs behind a lossy link, that took over two minutes to come round.
+- If that relay dies, another [takes over within a lease](bugs/8840-8841-8842-after-a-cut.md), and must first ask for its verdicts again.
 - Parked outputs still need the link. A slow 1% of commits after a cut is mostly their bytes.
