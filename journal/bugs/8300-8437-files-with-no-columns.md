@@ -12,7 +12,7 @@
 | No file | A friend needs one for each input, also for an empty one. |
 | Refuse such a skim | The manual offers `None`. |
 | Set every empty job's file apart | Scripts that open each job's file would break at an everyday case. |
-| **Name the file `NAME.empty` if the job has neither events nor the type of every column** | Chosen. tess still takes it as an input, and a pattern for the skim's files does not. |
+| **Name the file `NAME.empty` if the job has neither events nor the type of every column** | Chosen. A pattern for the skim's files does not match it. The leader [had to learn of it too](8800-8802-takers-of-files-with-no-columns.md). |
 
 The pilot takes a merge's result under that name only for a task that has `tess-record.pickle` among its outputs.
 

@@ -124,6 +124,18 @@ def test_a_guessed_type_is_refused_unless_the_other_files_have_it():
     assert "float64 in job 0" in schemas.difference("s.root", {shapes({"n": [[]]}): "0", shapes({"n": [[3]]}): "1"})
 
 
+@pytest.mark.parametrize("name", ["s.root", "s.parquet"])
+def test_an_empty_job_whose_file_has_the_skims_name_is_compared_too(name):
+    def difference(*answers):
+        shapes = [skims.spool(io.BytesIO(), dict, skims.split(answer, 1, name)[0]) for answer in answers]
+        return schemas.difference(name, {frozenset([shape]): str(job) for job, shape in enumerate(shapes)})
+
+    events = ak.Array({"n": [3], "Jet_pt": [[1.5]]})
+    assert not difference(events[:0], events) and not difference({"n": []}, events)
+    assert "absent in job 0" in difference(events[["n"]][:0], events)  # bug 8802
+    assert "float64 in job 0" in difference({"n": np.array([])}, events[["n"]])
+
+
 def test_an_empty_job_has_its_columns_though_one_is_a_python_list(tmp_path):
     assert written(tmp_path, "s.root", {"event": np.zeros(0, "i8"), "w": []}).fields == ["event", "w"]
 

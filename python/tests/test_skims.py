@@ -229,6 +229,8 @@ def test_a_friend_may_fail_on_a_file_with_no_events(grid, name):
     friend = tess.map(added, "tree", write=name, files_per_job=1)
     total = tess.map(lambda events: tess.Sum(len(events.f.back)), "tree", friend={"f": friend})
     assert total.result() == TOTAL
+    named = {"f": f"task:{friend.id}:{name}"}  # which the file that is set apart answers to
+    assert tess.map(lambda events: tess.Sum(len(events.f.back)), "tree", friend=named).result() == TOTAL
 
 
 def test_parquet_is_read_by_range_and_by_column(grid):
@@ -375,3 +377,38 @@ def test_a_reclaim_neither_loses_nor_repeats_an_event(own_grid, tmp_path):
         for pilot in others:
             pilot.terminate()
             pilot.wait()
+
+
+@pytest.mark.filterwarnings("ignore:these jobs cannot save")
+def test_no_job_gets_a_file_with_no_columns_beside_another(grid, tmp_path):
+    """Bugs 8800 and 8801. Of each skim's four jobs, the first two keep nothing, or all do."""
+
+    def skim(least):
+        def kept(events):
+            return some if len(some := events[events.number >= least]) else None
+
+        return tess.map(kept, "tree", write="s.root", files_per_job=1, chunk_size=5000)
+
+    def names(**options):
+        task = tess.submit(["sh", "-c", 'basename -a "$@" >names', "sh", "{inputs}"], output="names", **options)
+        task.wait()
+        task.get(folder := tmp_path / str(task.id))
+        return sorted(name for path in folder.glob("*/names") for name in path.read_text().split())
+
+    def dataset(*words):
+        subprocess.run(["tess", "dataset", "add", "thin", *words], check=True)
+        return names(dataset="thin")
+
+    some, none = skim(3701), skim(TOTAL)
+    assert (some.result()["written"], none.result()["written"]) == (TOTAL - 3701, 0)
+    real, stand_ins = ["s.root"], ["s.root.empty"] * 4
+    for options in ({}, {"gather": True}, {"glob": "*"}, {"glob": "s.root"}):
+        assert (names(input_task=some, **options), names(input_task=none, **options)) == (real, stand_ins)
+    assert names(input_task=[none, some], gather=True) == real
+    assert dataset(f"--from-task={none.id}") == stand_ins
+    assert dataset(f"--from-task={some.id}", "--extend", "--allow-overlap") == real
+    for source, want in ((some, [TOTAL - 3701]), (none, [])):
+        merge = tess.merge(source, ["cp", "{parts}", "{output}"], output="s.root", fan_in=2)
+        merge.wait()
+        merge.get(folder := tmp_path / str(merge.id))
+        assert [len(load(path)) for path in folder.glob("*/s.root")] == want

@@ -110,7 +110,7 @@ func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queu
 	if t.inherited, err = readLineage(t.r, spec.GetInputTasks()...); err != nil {
 		return nil, err
 	}
-	files, err := svc.fetchSources(ctx, sources, spec.GetGlob())
+	files, err := svc.fetchSources(ctx, sources, spec.GetGlob(), inputsMeet(spec))
 	if err != nil {
 		return nil, err
 	}
@@ -153,17 +153,24 @@ func (t *draft) readSources(tasks []uint64) (sources []*results, _ error) {
 }
 
 // fetchSources finds the sources' files that a pattern picks, and returns them all.
-func (svc *Service) fetchSources(ctx context.Context, sources []*results, pattern string) (files []*api.File, _ error) {
+func (svc *Service) fetchSources(ctx context.Context, sources []*results, pattern string, how meeting) (files []*api.File, _ error) {
+	count := 0
 	for _, source := range sources {
 		if err := svc.fetchMatches(ctx, source, pattern); err != nil {
 			return nil, err
 		}
 		for _, o := range source.outputs {
+			count += len(o.files)
+		}
+		if count > datasets.MaxListed {
+			return nil, invalid("a task may run over at most %d outputs of others", datasets.MaxListed)
+		}
+	}
+	leaveOutStandIns(sources, how)
+	for _, source := range sources {
+		for _, o := range source.outputs {
 			slices.SortStableFunc(o.files, func(a, b *api.File) int { return api.CompareOutputs(a.GetPath(), b.GetPath()) })
 			files = append(files, o.files...)
-		}
-		if len(files) > datasets.MaxListed {
-			return nil, invalid("a task may run over at most %d outputs of others", datasets.MaxListed)
 		}
 	}
 	return files, nil

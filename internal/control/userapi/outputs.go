@@ -36,11 +36,12 @@ type output struct {
 	job     uint32
 	variant uint32
 	inSteps bool // its files lie in a folder for each step
+	ofSkim  bool // its file may be a stand-in
 	stored  *api.Stored
 	files   []*api.File
 
 	oneAttempt bool // its job had no other attempt, and so no pieces
-	idle       bool // its job may have had nothing to do, since a sample has none of its entries
+	idle       bool // its job may have nothing to merge, as when a sample has none of its entries
 	resumed    bool // its logs may repeat or lack lines
 }
 
@@ -56,6 +57,7 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 	o.idle = job.Task.Info.GetMerges() != "" && len(job.Files) == 0 || job.Task.Info.GetSampled() && slices.ContainsFunc(job.Earlier, func(run *queue.Run) bool {
 		return run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && run.GetAttempt().GetUsage().GetEntries() == 0
 	})
+	o.ofSkim = isSkim(job.Task.Info)
 	o.inSteps = api.KeepsSteps(job.Task.Info.GetSpec().GetProgram(), job.Steps.Count())
 	if o.stored == nil {
 		return nil, record.Refuse(record.ErrTooEarly, "the outputs of job %s have been removed", o.name)
@@ -162,6 +164,7 @@ func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern stri
 		if name == api.RecordName {
 			return pattern == name
 		}
+		name, _ = o.standsFor(name)
 		return pattern == "" || glob.Steps{InJob: o.inSteps, InTask: someInSteps}.Picks(pattern, name)
 	})
 	if err == nil && !slices.ContainsFunc(all.outputs, func(o *output) bool { return len(o.files) > 0 }) {
@@ -260,6 +263,10 @@ func (svc *Service) planTree(ctx context.Context, t *draft) error {
 // fetchParts returns each output's file of that name, or those of its kept steps in step order.
 func (svc *Service) fetchParts(ctx context.Context, outputs []*output, name string) (parts []*api.File, err error) {
 	err = svc.fetchFiles(ctx, outputs, name, func(o *output, member string) bool {
+		if absent, standsIn := o.standsFor(member); standsIn {
+			o.idle = o.idle || absent == name
+			return false
+		}
 		_, rest, _ := api.CutStep(member)
 		return member == name || o.inSteps && rest == name
 	})

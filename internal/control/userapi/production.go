@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,6 +37,7 @@ type product struct {
 	task         uint64
 	job, variant uint32
 	file         *api.File
+	standsIn     bool
 }
 
 // holdOutputs makes a listing of tasks' outputs, which are not removed until release is called.
@@ -86,10 +88,11 @@ func (svc *Service) holdOutputs(ctx context.Context, req *api.AddDatasetRequest,
 		for _, o := range all.outputs {
 			variant := p.variant(all.variants.List[o.variant])
 			for _, f := range o.files {
-				p.files = append(p.files, product{all.task, o.job, variant, f})
+				p.files = append(p.files, product{all.task, o.job, variant, f, o.isStandIn(f)})
 			}
 		}
 	}
+	p.leaveOutStandIns()
 	return release, p.fill(l)
 }
 
@@ -173,7 +176,15 @@ func (p *production) inherit(r pebble.Reader) error {
 		if err = cmp.Or(nameErr, err); err != nil {
 			return false, err
 		}
-		f.Id, p.files = 0, append(p.files, product{task, job, variants[m.Variant], f})
+		standsIn := strings.HasSuffix(f.GetPath(), api.EmptySuffix)
+		if standsIn {
+			v, err := queue.Read(r, task)
+			if err != nil {
+				return false, err
+			}
+			standsIn = isSkim(v.Info)
+		}
+		f.Id, p.files = 0, append(p.files, product{task, job, variants[m.Variant], f, standsIn})
 		return true, queue.CheckKept(r, f)
 	})
 }

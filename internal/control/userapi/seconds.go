@@ -65,11 +65,11 @@ func (svc *Service) findSeconds(ctx context.Context, t *draft) error {
 	}
 	s := &seconds{spec: spec, input: func(id uint64) (*api.File, error) { return catalog.File(r, id) }}
 	for i, in := range spec.SecondInputs() {
-		isFriend, most := i >= len(spec.GetWith()), datasets.MaxListed
+		isFriend, most, how := i >= len(spec.GetWith()), datasets.MaxListed, inPairs
 		if !isFriend {
-			most = split.MaxCommonFiles - len(slices.Concat(s.with...))
+			most, how = split.MaxCommonFiles-len(slices.Concat(s.with...)), allAtOnce
 		}
-		files, err := svc.secondFiles(ctx, t, in, most)
+		files, err := svc.secondFiles(ctx, t, in, most, how)
 		switch {
 		case err != nil:
 		case len(files) > most && !isFriend:
@@ -97,13 +97,13 @@ func (svc *Service) findSeconds(ctx context.Context, t *draft) error {
 }
 
 // secondFiles lists the files of a second input. It may stop once there are more than most.
-func (svc *Service) secondFiles(ctx context.Context, t *draft, in *api.SecondInput, most int) (files []*api.File, _ error) {
+func (svc *Service) secondFiles(ctx context.Context, t *draft, in *api.SecondInput, most int, how meeting) (files []*api.File, _ error) {
 	if in.GetTask() != 0 {
 		sources, err := t.readSources([]uint64{in.GetTask()})
 		if err != nil {
 			return nil, err
 		}
-		return svc.fetchSources(ctx, sources, in.GetGlob())
+		return svc.fetchSources(ctx, sources, in.GetGlob(), how)
 	}
 	h, err := catalog.Find(t.r, in.GetDataset())
 	if err == nil && h.GetDataset().GetFiles() > manySources {

@@ -174,7 +174,7 @@ func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*resul
 	if err := glob.Check(spec.GetGlob()); err != nil { // an earlier release may have accepted it
 		return invalid("--glob %.100q: %v", spec.GetGlob(), err)
 	}
-	files, err := svc.fetchSources(ctx, sources, spec.GetGlob())
+	files, err := svc.fetchSources(ctx, sources, spec.GetGlob(), inputsMeet(spec))
 	if err != nil {
 		return err
 	}

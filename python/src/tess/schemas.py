@@ -29,7 +29,7 @@ def _describe(name: str, shapes: frozenset[skims.Shape]) -> dict[str, str]:
         from tess import rootwriter
 
         return rootwriter.describe(common, skims.common_counters(shapes))
-    return dict(_leaves(common.layout, "")) if any(has_any for _, has_any, _ in shapes) else {}
+    return dict(_leaves(common.layout, ""))
 
 
 def _may_hold(schema: dict[str, str], column: str) -> bool:
