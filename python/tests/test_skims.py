@@ -325,10 +325,11 @@ def test_parquet_files_may_differ_in_what_is_missing():
         {"w": [1.5], "Jet": [[]]},
         {"w": [None, 2.5], "Jet": [[{"pt": 1.5}], None]},
         {"w": [None], "Jet": [[{"pt": None}]]},
-        {"w": np.zeros(0, "i4")},
+        {"w": []},
     ]
     jobs = {shapes(answer): str(job) for job, answer in enumerate(answers)}
     assert not schemas.difference("s.parquet", jobs)
+    assert "int32 in job 9" in schemas.difference("s.parquet", jobs | {shapes({"w": np.zeros(0, "i4")}): "9"})  # 8802
     assert "Jet.pt is var * float64 in job 1 and var * int64 in job 9" in schemas.difference(
         "s.parquet", jobs | {shapes({"w": [1.5], "Jet": [[{"pt": 1}]]}): "9"}
     )
