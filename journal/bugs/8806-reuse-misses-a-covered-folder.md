@@ -6,4 +6,8 @@
 
 **Cause.** The tracer takes the text of a link in `/proc` for a name in the thread's present tree (`trace/ways.go`).
 
+**What was tried.** A lookup counted as unknown if the link in `/proc` that it starts from or passes led into another mount, by `statx`'s mount id, than the link's text does in the thread's tree.
+That ended the reuse of the covered folder, the unmounted one and the descriptor. But no job under real Apptainer could be reused any more, and one sound case of `TestWhatWasReadThroughAProgramsOwnMountIsNoted` failed too, so it was not kept.
+Which of their lookups set it off was not looked into. A fix probably has to walk such a name in the tree that the link leads into.
+
 **Test.** `known-issues/others/8806-reuse-misses-a-covered-folder.py`.
