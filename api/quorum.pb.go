@@ -261,6 +261,7 @@ func (x *DeclareLostRequest) GetName() string {
 
 type DeclareLostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vouched       bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"` // the store answers, and stays in use: the leader only doubted its disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,13 @@ func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
 	return file_api_quorum_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *DeclareLostResponse) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
 var File_api_quorum_proto protoreflect.FileDescriptor
 
 const file_api_quorum_proto_rawDesc = "" +
@@ -326,8 +334,9 @@ const file_api_quorum_proto_rawDesc = "" +
 	"\x0f_stores_reachedB\x12\n" +
 	"\x10_origins_reached\"(\n" +
 	"\x12DeclareLostRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
-	"\x13DeclareLostResponse2\x91\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
+	"\x13DeclareLostResponse\x12\x18\n" +
+	"\avouched\x18\x01 \x01(\bR\avouched2\x91\x01\n" +
 	"\x06Quorum\x12=\n" +
 	"\bStanding\x12\x18.tess.v1.StandingRequest\x1a\x17.tess.v1.MemberStanding\x12H\n" +
 	"\vDeclareLost\x12\x1b.tess.v1.DeclareLostRequest\x1a\x1c.tess.v1.DeclareLostResponseB\x16Z\x14example.org/tess/apib\x06proto3"

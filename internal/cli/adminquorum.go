@@ -62,11 +62,13 @@ func declareLost(cmd *cobra.Command, c *client.Client, args []string) error {
 	}
 	members = slices.DeleteFunc(members, func(m surveyed) bool { return m.State == unreachable })
 	if leader := slices.IndexFunc(members, func(m surveyed) bool { return m.State == "leader" }); leader >= 0 && members[leader].Peers[args[0]] == "" {
-		if _, err := members[leader].client.DeclareLost(cmd.Context(), &api.DeclareLostRequest{Name: args[0]}); err != nil {
-			return err
+		answer, err := members[leader].client.DeclareLost(cmd.Context(), &api.DeclareLostRequest{Name: args[0]})
+		if answer.GetVouched() {
+			note(cmd, "The matchmakers take your word that the disk of %s is not an old copy. It stays in use.", args[0])
+		} else if err == nil {
+			note(cmd, "The matchmakers no longer wait for %s. Replace it or remove it, and never start its old folder again.", args[0])
 		}
-		note(cmd, "The matchmakers no longer wait for %s. Replace it or remove it, and never start its old folder again.", args[0])
-		return nil
+		return err
 	}
 	if slices.ContainsFunc(members, func(m surveyed) bool { return m.Name == args[0] }) {
 		return fmt.Errorf("%s is answering, so it is not lost; see `tess admin quorum`", args[0])

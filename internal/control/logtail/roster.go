@@ -85,6 +85,11 @@ func (o *office) enrol() *Command {
 	return &Command{Kind: &Command_Roster{next}}
 }
 
+// awaitsVouching reports whether a store is a twin that answers. An operator's word then says that its disk is not old, and it keeps its seat.
+func (o *office) awaitsVouching(s *store) bool {
+	return o.inDoubt(whenJudged) && o.suspects(whenJudged)[s] && whenJudged(s) == restarted && !failed(s.trouble)
+}
+
 // declareLost has a store taken off the roster. A folder that answers under its name is then a new store like any other.
 func (o *office) declareLost(name string) error {
 	s := o.stores[name]
@@ -93,7 +98,7 @@ func (o *office) declareLost(name string) error {
 	}
 	awaited := o.inDoubt(whenJudged) && o.suspects(whenJudged)[s]
 	emptied := awaited && whenJudged(s) == forgetful
-	if awaited && whenJudged(s) == restarted && !failed(s.trouble) { // a twin, whose disk the operator vouches for
+	if o.awaitsVouching(s) {
 		s.excused = true
 		return nil
 	} else if o.counts(s) && !failed(s.trouble) && !emptied {

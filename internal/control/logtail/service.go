@@ -245,20 +245,21 @@ func (s *Service) Problems() (problems []string, behind string) {
 	return problems, behind
 }
 
-// DeclareLost returns once a store is off the roster. Only the leader can.
-func (s *Service) DeclareLost(ctx context.Context, name string) error {
+// DeclareLost returns once a store is off the roster, unless it was only to be vouched for. Only the leader can.
+func (s *Service) DeclareLost(ctx context.Context, name string) (vouched bool, _ error) {
 	s.mu.Lock()
 	o, err := s.office, replica.ErrNotLeader
 	if o != nil {
+		vouched = o.awaitsVouching(o.store(name))
 		err = o.declareLost(name)
 		o.noteProof()
 		s.wake()
 	}
 	s.mu.Unlock()
 	if err != nil {
-		return err
+		return false, err
 	}
-	return cmp.Or(s.until(ctx, func() bool {
+	return vouched, cmp.Or(s.until(ctx, func() bool {
 		if s.office != o {
 			err = replica.ErrUnknownOutcome
 		}

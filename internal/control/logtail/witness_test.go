@@ -95,6 +95,9 @@ func TestALeaderInDoubtNeedsTheSameProofOrAnOperatorsWord(t *testing.T) {
 		}
 		for i, answer := range answers {
 			if name := fmt.Sprint(i); twins && i < 2 {
+				if o.awaitsVouching(o.store(name)) != (answer == 'r') { // bug 8921
+					t.Errorf("of the answers %s, the operator is told wrongly whether store %s stays in use", answers, name)
+				}
 				check(o.declareLost(name))
 				if answer == 'r' && o.store(name).declaredLost {
 					t.Errorf("of the answers %s, store %s loses its seat", answers, name)

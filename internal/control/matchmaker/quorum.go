@@ -131,15 +131,18 @@ func (q quorum) Standing(ctx context.Context, req *api.StandingRequest) (*api.Me
 
 // DeclareLost implements api.QuorumHandler.
 func (q quorum) DeclareLost(ctx context.Context, req *api.DeclareLostRequest) (*api.DeclareLostResponse, error) {
-	declare := q.log.DeclareLost
+	var vouched bool
+	var err error
 	if q.registry.State().GetDirectory().Node(req.Name).GetRole() == api.Role_ROLE_STORE {
-		declare = q.tail.DeclareLost
+		vouched, err = q.tail.DeclareLost(ctx, req.Name)
+	} else {
+		err = q.log.DeclareLost(ctx, req.Name)
 	}
-	if err := declare(ctx, req.Name); errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrUnknownOutcome) {
+	if errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrUnknownOutcome) {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeNotFound, err)
 	}
-	q.node.Log.Warn("an admin has declared a server lost", "name", req.Name, "admin", auth.Caller(ctx).Name)
-	return new(api.DeclareLostResponse), nil
+	q.node.Log.Warn("an admin has declared a server lost", "name", req.Name, "only_vouched", vouched, "admin", auth.Caller(ctx).Name)
+	return &api.DeclareLostResponse{Vouched: vouched}, nil
 }
