@@ -48,8 +48,10 @@ type office struct {
 	proved bool
 	// marksLost says that every matchmaker knows of Roster.Lost.
 	marksLost bool
-	began     uint64 // an entry of this leader's term
-	held      uint64 // how far the log is confirmed
+	// mixed says that some matchmaker is of release 0.9, whose testimony and leaders believe twins.
+	mixed bool
+	began uint64 // an entry of this leader's term
+	held  uint64 // how far the log is confirmed
 }
 
 type store struct {

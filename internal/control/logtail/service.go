@@ -322,6 +322,7 @@ func (s *Service) Lead(ctx context.Context) {
 			}
 			o.doubted = o.doubted && s.Log.Small()
 			o.marksLost = state.AllReported(queue.Mended)
+			o.mixed = !o.marksLost
 			if s.Spread.held.Store(o.spread()); o.small {
 				o.spreadTo(s.Spread.wanted.Load())
 			}

@@ -39,10 +39,11 @@ func (o *office) worth(name string, s *api.TailStanding) word {
 
 // suspects returns the stores that could have confirmed an entry of which none has spoken. Those that are not on this roster may be on a later one.
 // A paused leader may have had twins confirm one since they testified, so the leader of a new era doubts them as the testimony did.
+// That of release 0.9 does not, and would elect a leader that only an operator could put in office.
 func (o *office) suspects(said func(*store) word) map[*store]bool {
 	found := o.hiders(said)
 	for _, name := range o.twins(said) {
-		if s := o.stores[name]; o.unproven && !s.excused {
+		if s := o.stores[name]; o.unproven && !o.mixed && !s.excused {
 			found[s] = true
 		}
 	}

@@ -114,6 +114,17 @@ func TestALeaderInDoubtNeedsTheSameProofOrAnOperatorsWord(t *testing.T) {
 	}
 }
 
+// Bug 8920. No store of release 0.9 is ever current.
+func TestALeaderBelievesTwinsWhileAMatchmakerThatTestifiesForThemMayLead(t *testing.T) {
+	for answers, want := range proofs() {
+		o := inNewEra(t)
+		o.mixed = true
+		if o.claimAll(o.spell(answers)); o.inOffice() != want {
+			t.Errorf("after the answers %s, it is in office: %t", answers, !want)
+		}
+	}
+}
+
 func TestRemovingOneSilentStoreDoesNotSpeakForAnother(t *testing.T) {
 	o, nodes := inNewEra(t), fourStoresAtThreeSites()
 	for left, want := range []bool{false, true} {
