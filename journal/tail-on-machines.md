@@ -8,3 +8,4 @@
 2. **How long is the tail of a real night of 8,008 slots, once the leader no longer gives up living attempts after a cut?** The machines' own pauses are recorded this time, since a lease of 2 s cannot tell them from a bug.
    That needs about 110 machines with 550 cores, as [before](where-the-time-goes.md#the-rig).
 3. **Do the three failures hold through a long cut, with the default lease of 60 s?** Every earlier night on separate machines had a lease of 2 or 3 s, and a proxy's cut on one machine never runs the kernel's timeouts. About 20 machines answer it.
+4. **What does the final planner take at the full size, in the model?** One such night takes over two hours on a machine that other work shares. Two quiet machines of 32 GB each run one seed.
