@@ -45,6 +45,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Parked outputs after a cut, and writers on thin links](parked-outputs.md)
 - [What a piece really costs](what-a-piece-costs.md)
 - [Three rules for the scheduler](three-rules.md)
+- [The tail, traced job by job](the-tail.md)
 
 ## The queue and the matchmakers
 
@@ -58,6 +59,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Overload: read a request at once, or refuse it](overload.md)
 - [What one caller can cost the leader](request-memory.md)
 - [250,000 pilots on one loop](control-plane.md)
+- [What a commit costs the leader](leader-speed.md)
+- [When is a region back?](region-return.md)
 - [A member that returns with an old or empty disk](gate.md)
 - [Matchmakers on slow and rotten disks](bad-disks.md)
 - [Failover on a starved host](starved-failover.md)
@@ -131,6 +134,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Filling links while caches serve](links-while-caches-serve.md)
 - [A delivery counts only where it was done](moves.md)
 - [Who has a say in a file's hash](who-has-a-say.md)
+- [Whose folder it is](whose-folder.md)
+- [Who has taken a file over](takers.md)
 
 ## Pilots and jobs
 
@@ -240,6 +245,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The cost of waking cores](waking-cores.md)
 - [Trying to get a wrong answer from saves](testing-saves.md)
 - [What should we buy?](what-to-buy.md)
+- [The tail, the time of a match and a long cut, on many machines](tail-on-machines.md)
+- The load at which each role gives way: [the leader](limits-leader.md), [a relay](limits-relay.md), [a cache](limits-cache.md), [an origin](limits-origin.md), [a store](limits-store.md) and [a factory](limits-factory.md)
 
 ## The code
 
