@@ -217,7 +217,6 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 			return nil, refuse(http.StatusServiceUnavailable, "cannot read the copy back: %v", err)
 		}
 	}
-	s.backlog.disown(id)
 	return []byte(s.receipt(id, m, holdings)), nil
 }
 

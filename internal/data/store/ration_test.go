@@ -89,15 +89,17 @@ func roomAfterSurvey(t *testing.T, restart bool) int64 {
 	g.cfg.Capacity = 0
 	g.start(first)
 	waittest.Until(t, "the first surveys", g.surveyed)
-	upload := func(object string, size int) error {
+	upload := func(to *testStore, object string, size int) error {
 		p := parceltest.Files{"f": parceltest.Noise(object, size)}.Parcel(t)
-		_, err := g.raw.Fetch(t.Context(), liveness.Request{Method: http.MethodPut, Address: first.Address, Token: g.capability(&api.Claims{WriteObject: object, Owner: "large"}),
+		_, err := g.raw.Fetch(t.Context(), liveness.Request{Method: http.MethodPut, Address: to.Address, Token: g.capability(&api.Claims{WriteObject: object, Owner: "large"}),
 			Path: storeclient.ObjectPath + storeclient.Query(object, p.Hash), Body: p.Open(), Size: p.Size}, time.Minute)
 		return err
 	}
-	check(t, upload("task/1/0/1/", 900_000))
-	if err := upload("task/1/1/1/", 95_000); liveness.Status(err) != http.StatusInsufficientStorage {
-		t.Fatalf("an upload into the last room: %v", err)
+	check(t, upload(first, "task/1/0/1/", 900_000))
+	for _, to := range g.stores { // the second passes it to the first as it comes, and that one's receipt must not free it of the ration (bug 8751)
+		if err := upload(to, "task/1/1/1/", 95_000); liveness.Status(err) != http.StatusInsufficientStorage {
+			t.Fatalf("an upload into the last room: %v", err)
+		}
 	}
 	if restart {
 		g.deciding(allow)
