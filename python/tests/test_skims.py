@@ -413,3 +413,23 @@ def test_no_job_gets_a_file_with_no_columns_beside_another(grid, tmp_path):
         merge.wait()
         merge.get(folder := tmp_path / str(merge.id))
         assert [len(load(path)) for path in folder.glob("*/s.root")] == want
+
+
+def test_a_dataset_of_several_samples_has_no_file_with_no_columns_beside_another(grid):
+    """Bug 8930. --with and tess:// take all of a dataset at once."""
+
+    def skim(dataset, least):
+        def kept(events):
+            return some if len(some := events[events.number >= least]) else None
+
+        (task := tess.map(kept, dataset, write="s.root", files_per_job=1, chunk_size=5000)).result()
+        return task
+
+    def said(*words):
+        return subprocess.run(["tess", "dataset", *words], check=True, capture_output=True, text=True).stdout
+
+    said("add", "recopied", f"--from-task={skim('tree', 0).id}")
+    sources = [f"--from-task={task.id}" for task in (skim("recopied", TOTAL), skim("tree", 3701))]
+    said("add", "uneven", *sources, "--allow-overlap")
+    assert [os.path.basename(name) for name in said("show", "--files", "uneven").split()[::2]] == ["s.root"]
+    assert tess.map(lambda events: tess.Sum(len(events)), "uneven").results() == {"tree": TOTAL - 3701}

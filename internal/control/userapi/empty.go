@@ -12,7 +12,7 @@ import (
 // read all their inputs by the first one's columns, so one stand-in among them can lose the events of all the rest.
 //
 // Invariant: no job is given a stand-in together with a file that is none, unless as the friend of one input.
-// So a stand-in answers to NAME, and is left out wherever there is another file. Where there is none it stays, and keeps its sample.
+// So a stand-in answers to NAME, and is left out wherever there is another file. Where there is none it stays.
 // A merge takes none at all, since what one of its jobs made of them would meet the others' results.
 
 func isSkim(info *queue.Info) bool {
@@ -76,11 +76,9 @@ func leaveOutStandIns(sources []*results, how meeting) {
 	}
 }
 
-// leaveOutStandIns does the same for a dataset, whose samples may each have the files of many tasks.
+// leaveOutStandIns does the same for a dataset, all of whose samples --with and a user's own programs may read at once.
 func (p *production) leaveOutStandIns() {
-	hasOther := map[uint32]bool{}
-	for _, f := range p.files {
-		hasOther[f.variant] = hasOther[f.variant] || !f.standsIn
+	if slices.ContainsFunc(p.files, func(f product) bool { return !f.standsIn }) {
+		p.files = slices.DeleteFunc(p.files, func(f product) bool { return f.standsIn })
 	}
-	p.files = slices.DeleteFunc(p.files, func(f product) bool { return f.standsIn && hasOther[f.variant] })
 }
