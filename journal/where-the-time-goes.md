@@ -778,6 +778,58 @@ All 77,453 jobs had committed, and 76,473 were delivered. The 26,607 outputs tha
 
 **The old folder shows no gain.** Four jobs ended after 1.42, and two of the last thirty had been given up while their pilots lived. One run cannot tell 1.45 from 1.52.
 The links no longer dip after the election: in its first eleven minutes the regions took in 59 to 87 MB/s, of 91. The model is 10 and 11% early, so its aim of 5% is still missed.
-A typical match took 0.26 and 1.16 s, against 0.03 before, though little slot time was empty for it. We did not find out why.
+A typical match took 0.26 and 1.16 s, against 0.03 before, though little slot time was empty for it. We did not find out why then. It was [most likely the clocks](tail-on-machines.md#1-slow-matches-were-mostly-clocks).
 
 These two nights and [the smaller runs](lossy-machines.md) took 471 core-hours.
+
+## 8,008 real slots, on `98a709e5`
+
+This is seed 77102 again. [The rig, the checker's verdict and the comparison](tail-on-machines.md#2-the-real-night-has-no-tail) are told apart.
+
+78228 jobs on 8008 slots took 701 s, which stands for 11.7 h: **1.43 times the limit** of 489 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.84, the last long job 0.67, bytes out of the caches 0.64, bytes over the sites' links 0.64, work over the GPUs 0.55, cold bytes out of the origins 0.34.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 7 | 1.42 | 1.43 | 1.43 | 0.00 | 0.78 | 1.31 |
+| Computing (pilots) | 1374 | 1.38 | 1.40 | 1.43 | 0.03 | 0.70 | 1.06 |
+| Uploads (pilots) | 1374 | 1.26 | 1.39 | 1.43 | 0.04 | 0.65 | 0.95 |
+| Deliveries (regions) | 7 | 1.43 | 1.43 | 1.43 | 0.00 | 0.69 | 1.15 |
+
+| Slot time | Up to the 90%, at 1.40 | In the tail |
+|---|---|---|
+| Computing | 57.9% | 0.7% |
+| Computing what was then lost | 4.0% | 0.0% |
+| Starting | 1.1% | 0.0% |
+| On disk | 0.7% | 0.0% |
+| Reading from a cache, over the site's link | 11.6% | 0.4% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 7.0% | 0.6% |
+| Empty: data is elsewhere, and the link has room | 0.5% | 0.0% |
+| Empty: a queued job could run here | 0.9% | 0.0% |
+| Empty: no queued job fits | 0.1% | 0.0% |
+| Empty: no job | 16.3% | 98.2% |
+| Sending outputs, beside the rest | 5.9% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t575-j2 (steps, 1 cores, r1) | 1.43 | 0.32 | 1.10 | 0.00 | 0.02 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t1066-j33 (steps, 1 cores, r0) | 1.43 | 0.33 | 1.06 | 0.04 | 0.01 | -0.00 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t1061-j21 (steps, 1 cores, r0) | 1.43 | 0.00 | 1.42 | 0.00 | 0.01 | -0.00 | 0.00 | 0.00 | 0.00 |  | waiting in the queue |
+| t1061-j2 (steps, 1 cores, r0) | 1.43 | 0.00 | 1.41 | 0.02 | 0.00 | -0.00 | 0.00 | 0.00 | 0.00 |  | waiting in the queue |
+| t1066-j19 (steps, 1 cores, r0) | 1.43 | 0.33 | 1.08 | 0.02 | 0.00 | -0.00 | 0.00 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1061-j12 (steps, 1 cores, r0) | 1.43 | 0.00 | 1.42 | 0.01 | 0.00 | -0.00 | 0.00 | 0.00 | 0.00 |  | waiting in the queue |
+| t1066-j11 (steps, 1 cores, r0) | 1.43 | 0.33 | 1.06 | 0.04 | 0.00 | 0.00 | 0.00 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1066-j1 (steps, 1 cores, r2) | 1.43 | 0.33 | 1.07 | 0.00 | 0.04 | -0.01 | 0.00 | 0.00 | 0.01 |  | waiting in the queue |
+| t1066-j14 (steps, 1 cores, r0) | 1.43 | 0.33 | 1.07 | 0.03 | 0.00 | 0.00 | 0.00 | 0.00 | 0.01 | stopped | waiting in the queue |
+| t1066-j24 (steps, 1 cores, r2) | 1.43 | 0.33 | 1.08 | 0.00 | 0.02 | -0.00 | 0.00 | 0.00 | 0.01 | failed | waiting in the queue |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 42085 | 0.015 s | 1.076 s |
+| First block: from a binding until its program computes | 140670 | 0.540 s | 23.986 s |
+| Commit: from a program's end until its output is committed | 78228 | 0.069 s | 143.513 s |
+
+**Slots waited for the links, and nothing came after those.** They carried 54 GB where the bound counts 38, since these small files are fetched in whole blocks. That alone is 1.40 times the bound.
