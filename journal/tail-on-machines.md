@@ -18,7 +18,7 @@ The pilots' machines joined only once the caches were warm, and left when the ni
 
 ## 1. Slow matches were mostly clocks
 
-The night was `real-night 77110 --scale 1 --regions 4 --length 2 --data 0.15 --quick-content` on `b937461d`. It passed the checker. The machines' clocks were up to 68 ms apart, and drifted by up to 50 ms in 25 minutes.
+The night was `real-night 77110 --scale 1 --regions 4 --length 2 --data 0.15 --quick-content` on `b937461d`. It passed the checker. The machines' clocks were up to 69 ms apart, and drifted by up to 50 ms in 25 minutes.
 We corrected each machine's times by its measured lead, and then moved the pilots' clocks on purpose. The last column does that to the large night below.
 
 | Pilots' clocks are ahead of the leader's by | Typical match, and slowest 1%: 1,000 slots | 8,008 slots |

@@ -832,4 +832,4 @@ Times without a unit are over the limit.
 | First block: from a binding until its program computes | 140670 | 0.540 s | 23.986 s |
 | Commit: from a program's end until its output is committed | 78228 | 0.069 s | 143.513 s |
 
-**Slots waited for the links, and nothing came after those.** They carried 54 GB where the bound counts 38, since these small files are fetched in whole blocks. That alone is 1.40 times the bound.
+**Slots waited for the links, and nothing came after those.** They carried 54 GB where the bound counts 38, which alone is 1.40 times the bound. Origins sent 50 of that, since these small files are fetched in whole blocks, and regions lent each other the rest.
