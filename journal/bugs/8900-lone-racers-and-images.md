@@ -1,0 +1,21 @@
+# 8900, 8901, 8902, 8903, 8904, 8905 and 8906: racers, new leaders and images
+
+An independent model tester found these while trying to break the fix of 6804 and 5761 (a696937f), which offers a move to a racer that has outlived its rival.
+Each showed on a real grid, and passed its control. That fix caused 8901 and 8903. The tester saw 8900, 8902, 8904 and 8905 on 0.9.0 too.
+
+| Bug | How it showed | Cause |
+|---|---|---|
+| 8900 | A job with an image of 38 s was reclaimed, and went on from its racer's 14 s, beside an idle machine of its class at the next site. | `goesOnByImages` looks only at the rival's own site. |
+| 8901 | A lone racer on a drained host was told to leave, and lost all its 32 s. | The offer never asked whether anything could resume the image. |
+| 8902 | A steady racer was stopped after 26 s for an image whose class was gone. | `goesOnByImages` takes any live pilot of the rival's site as able to resume it. |
+| 8903 | A lone racer on a pilot of 0.9.0 never left, and a later reclaim took the job from 56 s back to 3 s. | The offer is sent only once the pilot says that the attempt is movable, which an old pilot never says of a racer. |
+| 8904 | `tess why` counted ended attempts as running unsaved. | They were counted for `Unsaved` or `Declined`, and forgotten only for `Unsaved`. |
+| 8905 | After a change of leader, a waiting job refused an idle reclaimable machine of its class, and started again. | A task counts as saving only once this leader has heard a running attempt store an image. A job that comes with one does not count. |
+| 8906 | A new leader gave up an image after one lease, and not ten. | `ImageWait` gives one lease to a class that this leader has never seen. |
+
+## What is open
+
+Those with a script in `known-issues/saving/` are open, and no fix of them has been tried.
+One rule should end 8900 and 8902: ask whether a pilot of the image's class takes work anywhere. The model's `behindImage` must change with it.
+For 8905 a job with an image should count as saving, and for 8906 an unseen class should count as emptied when the leader began.
+These four change the planner or its model, whose full-size nights were being measured, so they were left for a change that is measured by itself.
