@@ -11,3 +11,5 @@
 **Tests.** `test_a_file_that_has_gone_counts_only_if_a_pattern_fits_it` and `test_a_python_that_was_built_for_an_old_c_library_can_check_a_map`. 8804 changes only the time, and `test_no_label_is_changed_and_no_row_shares_its_index` holds its answers.
 
 **What is left.** That join now takes 4.8 s, on a shared machine. Each join still looks at all the labels so far.
+
+**8922, a fault of the fix of 8807.** An independent model tester found that a file which had gone no longer counted for `rglob("**/gain")`, so a map that lacked it passed its check. The pattern has `**` twice in a row, and only the first was taken to match no folder. All now are. The test is `test_a_file_that_has_gone_fits_a_pattern_that_recurses_twice`.

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from contextlib import nullcontext
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -398,6 +399,16 @@ def test_a_file_that_has_gone_counts_only_if_a_pattern_fits_it(gate, tmp_path, m
     is_lacked = "/" in gone or (gone, pattern) == ("gain", "**/gain")
     with pytest.raises(tess.TaskFailed, match="cannot see") if is_lacked else nullcontext():  # bug 8807
         assert task.result() == 1
+
+
+def test_a_file_that_has_gone_fits_a_pattern_that_recurses_twice(gate, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "gain").touch()
+    task = tess.map(lambda _: tess.Max(len(list(Path().rglob("**/gain")))), "tree", after=gate[0])
+    os.remove("gain")
+    gate[1]()
+    with pytest.raises(tess.TaskFailed, match="cannot see"):  # bug 8922
+        task.result()
 
 
 def test_a_python_that_was_built_for_an_old_c_library_can_check_a_map(monkeypatch):

@@ -210,7 +210,8 @@ class Caller:
         ):
             for pattern, found, inode in lacks:
                 is_folder = os.path.basename(path) in self._folders  # which may have held anything
-                top = "/".join(pattern.split("/")[: path.count("/") + 1]) if is_folder else pattern.replace("/**/", "/")
+                parts = pattern.split("/")[: path.count("/") + 1]
+                top = "/".join(parts) if is_folder else re.sub(r"(/\*\*)+/", "/", pattern)
                 was_seen = inode == self._inode or any(places.is_within(one, [path]) for one in found)
                 is_module = pattern.endswith("/__init__.py")  # of a namesake, which an import looks for in vain
                 if fnmatch.fnmatchcase(path, top) and not was_seen and not is_module:
