@@ -21,7 +21,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
@@ -72,21 +71,20 @@ type Courier struct {
 
 type opened struct {
 	*destination.Destination
-	cfg   *api.Destination
-	looks *semaphore.Weighted
-	trips *semaphore.Weighted // see admit
+	cfg *api.Destination
+	places
 }
 
 // look does the first thing that an order or a reader does at a destination. A disk that hangs keeps a thread for each call,
-// whatever becomes of its context, so only so many are let in, and nobody waits long for one.
-func (d *opened) look(ctx context.Context, patience time.Duration, do func(context.Context) error) error {
+// whatever becomes of its context, so only so many are let in at a folder, and nobody waits long for one.
+func (d *opened) look(ctx context.Context, folder string, patience time.Duration, do func(context.Context) error) error {
 	limit := liveness.StuckAfter * patience
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("%s has not answered for %s", d.cfg.GetName(), limit))
 	defer cancel()
 	done := make(chan error, 1)
-	if d.looks.Acquire(ctx, 1) == nil {
+	if d.looks.Take(ctx, folder) == nil {
 		go func() {
-			defer d.looks.Release(1)
+			defer d.looks.Give(folder)
 			done <- do(ctx)
 		}()
 	}
@@ -112,7 +110,6 @@ func New(n *node.Node, shelf Shelf, peers *liveness.Client, crossings *crossing.
 func (c *Courier) patience() time.Duration { return liveness.Patience(c.node.Directory().Lease()) }
 
 func (c *Courier) destination(cfg *api.Destination) (*opened, error) {
-	const looksAtOnce = 128
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	key := [2]string{cfg.GetName(), cfg.GetUrl()}
@@ -121,7 +118,7 @@ func (c *Courier) destination(cfg *api.Destination) (*opened, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.opened[key] = &opened{d, cfg, semaphore.NewWeighted(looksAtOnce), semaphore.NewWeighted(2 * int64(cfg.Turns()))}
+		c.opened[key] = &opened{d, cfg, newPlaces(cfg.Turns())}
 	}
 	return c.opened[key], nil
 }
@@ -181,15 +178,15 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 			return nil, err
 		}
 		t.storage, t.folder = d, d.In(t.order.GetFolder(), t.moved)
-		if err := d.look(ctx, t.patience(), t.checkMark); err != nil {
+		if err := d.look(ctx, t.order.GetFolder(), t.patience(), t.checkMark); err != nil {
 			return nil, err
 		}
-		if err := d.admit(ctx, t.patience()); err != nil {
+		if err := d.admit(ctx, t.order.GetFolder(), t.patience()); err != nil {
 			return nil, err
 		}
-		defer d.trips.Release(1)
+		defer d.trips.Give(t.order.GetFolder())
 		if t.markSeen, t.folder = true, t.folder.Made(); t.order.GetManifestOf() != 0 {
-			return nil, t.putManifest(ctx, rest)
+			return nil, t.try(results.ManifestName, func() error { return t.putManifest(ctx, rest) })
 		}
 	}
 	orders := t.order.GetConsignments()
@@ -197,9 +194,12 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 	var group errgroup.Group
 	group.SetLimit(objectsAtOnce)
 	for i, c := range orders {
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			consigned[i] = &api.Consigned{}
-			if names[i], err = t.carry(ctx, c, consigned[i]); err != nil {
+			if err := t.try(c.GetSubfolder(), func() (err error) {
+				names[i], err = t.carry(ctx, c, consigned[i])
+				return err
+			}); err != nil {
 				consigned[i] = &api.Consigned{Hitch: hitch(err)}
 			}
 			return nil

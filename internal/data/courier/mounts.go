@@ -83,7 +83,7 @@ func (t *trip) checkMounts(top string) error {
 func (c *Courier) hearMounts(ctx context.Context, order *api.DeliveryOrder) []string {
 	top := order.GetDestination().GetUrl()
 	if d, err := c.destination(order.GetDestination()); err == nil && len(order.GetMounts()) > 0 {
-		_ = d.look(ctx, c.patience()/liveness.StuckAfter, func(context.Context) error { // a claim reports a disk that hangs
+		_ = d.look(ctx, "", c.patience()/liveness.StuckAfter, func(context.Context) error { // a claim reports a disk that hangs
 			seen := c.rememberMounts(top, seenMounts, nil)
 			for _, point := range order.GetMounts() {
 				if !slices.Contains(seen, point) {

@@ -43,6 +43,7 @@ type recalled struct {
 // A place is a task's folder at one url.
 type place struct {
 	storage  *opened
+	path     string // of folder
 	folder   *destination.Folder
 	mark     parcel.File
 	answered atomic.Bool // so its files are read without a look first
@@ -98,7 +99,7 @@ func (c *Courier) find(ctx context.Context, key string) (*recalled, error) {
 	mark := destination.Small(results.MarkName, []byte(results.Mark(where.GetTask(), c.node.Authority().Certificate))).File
 	for i, address := range directory.Addresses(cfg.GetName(), c.node.Name) {
 		if d, err := c.destination(address); err == nil {
-			at.places = append(at.places, &place{storage: d, folder: d.In(where.GetFolder(), func() {}), mark: mark})
+			at.places = append(at.places, &place{storage: d, path: where.GetFolder(), folder: d.In(where.GetFolder(), func() {}), mark: mark})
 		} else if i == 0 {
 			return nil, err
 		}
@@ -133,7 +134,7 @@ func (at *recalled) anywhere(try func(*place) error) (verdict error) {
 
 func (p *place) readList(ctx context.Context, patience time.Duration, name string, hash parcel.Hash) (*parcel.Manifest, error) {
 	var manifest *parcel.Manifest
-	if err := p.storage.look(ctx, patience, func(ctx context.Context) error {
+	if err := p.storage.look(ctx, p.path, patience, func(ctx context.Context) error {
 		head, err := p.read(ctx, name, 0, -1)
 		if err != nil {
 			return err
@@ -154,7 +155,7 @@ func (p *place) readList(ctx context.Context, patience time.Duration, name strin
 func (at *recalled) open(ctx context.Context, name string, offset, size int64) (from *place, body io.ReadCloser, _ error) {
 	err := at.anywhere(func(p *place) (err error) {
 		if !p.answered.Load() {
-			if err := p.storage.look(ctx, at.patience, func(ctx context.Context) error { return p.folder.Check(ctx, p.mark) }); err != nil {
+			if err := p.storage.look(ctx, p.path, at.patience, func(ctx context.Context) error { return p.folder.Check(ctx, p.mark) }); err != nil {
 				return fmt.Errorf("the folder's mark cannot be read: %s", err.Error())
 			}
 			p.answered.Store(true)

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"example.org/tess/api"
 	"example.org/tess/internal/data/destination"
 	"example.org/tess/internal/data/parcel"
@@ -64,7 +62,7 @@ func TestEachFileIsReadFromWhicheverURLHasIt(t *testing.T) {
 				}
 			}
 			d, _ := destination.Open(&api.Destination{Url: top}, nil)
-			at.places = append(at.places, &place{storage: &opened{Destination: d, looks: semaphore.NewWeighted(1)}, folder: d.In(name, func() {}), mark: destination.Small("mark", nil).File})
+			at.places = append(at.places, &place{storage: &opened{Destination: d, places: newPlaces(1)}, folder: d.In(name, func() {}), mark: destination.Small("mark", nil).File})
 		}
 		once := func() error {
 			r := &reader{ctx: t.Context(), recalled: at}

@@ -84,7 +84,7 @@ func (c *Courier) survey(ctx context.Context, order *api.DeliveryOrder) (*api.To
 	}
 	top, view := d.cfg.GetUrl(), &api.TopView{}
 	probe := filepath.Join(top, api.TopMark+"-"+filepath.Base(order.GetSurvey().GetProbe()))
-	err = d.look(ctx, c.patience(), func(context.Context) error {
+	err = d.look(ctx, "", c.patience(), func(context.Context) error {
 		switch order.GetSurvey().GetStep() {
 		case api.Survey_STEP_PUT:
 			if err := folder.CheckMounted(top); err != nil {

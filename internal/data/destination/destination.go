@@ -78,7 +78,7 @@ func Open(cfg *api.Destination, dial remote.Dial) (*Destination, error) {
 		return nil, err
 	}
 	if u.Host == "" {
-		return &Destination{backend: directory{u.Path, diskturns.New()}}, nil
+		return &Destination{backend: directory{u.Path, diskturns.NewShares(readsAtOnce, readsOfAFile)}}, nil
 	}
 	access, err := remote.Access{Credentials: cfg.GetCredentials(), OAuth: cfg.GetOauth(), Cert: cfg.GetCert(), CA: cfg.GetCa(), Dial: dial, Tune: forUploads}.Open(u)
 	if err != nil {

@@ -22,8 +22,11 @@ import (
 // one could lead into another's folder, which os.Root would allow.
 type directory struct {
 	top   string
-	reads diskturns.Turns // a disk that hangs keeps a thread for each, and readers come again
+	reads *diskturns.Shares
 }
+
+// A read that hangs keeps its thread, and its reader comes again.
+const readsAtOnce, readsOfAFile = 1024, 8
 
 func (d directory) open(folder string) (*os.File, error) { return d.walk(folder, folder) }
 
@@ -90,23 +93,24 @@ func failure(op, name string, err error) error {
 // inTurn reads a file in the directory's turns.
 type inTurn struct {
 	ctx   context.Context
-	turns diskturns.Turns
+	turns *diskturns.Shares
+	name  string
 	r     io.Reader
 }
 
 func (t inTurn) Read(p []byte) (int, error) {
-	if err := t.turns.Take(t.ctx); err != nil {
+	if err := t.turns.Take(t.ctx, t.name); err != nil {
 		return 0, err
 	}
-	defer t.turns.Give()
+	defer t.turns.Give(t.name)
 	return t.r.Read(p)
 }
 
 func (d directory) read(ctx context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error) {
-	if err := d.reads.Take(ctx); err != nil {
+	if err := d.reads.Take(ctx, name); err != nil {
 		return nil, 0, err
 	}
-	defer d.reads.Give()
+	defer d.reads.Give(name)
 	dir, err := d.open(path.Dir(name))
 	if err != nil {
 		return nil, 0, err
@@ -126,7 +130,7 @@ func (d directory) read(ctx context.Context, name string, offset int64, fresh bo
 	if err != nil {
 		return nil, 0, errors.Join(err, f.Close())
 	}
-	return readCloser{inTurn{ctx, d.reads, io.NewSectionReader(f, offset, info.Size()-offset)}, f}, info.Size() - offset, nil
+	return readCloser{inTurn{ctx, d.reads, name, io.NewSectionReader(f, offset, info.Size()-offset)}, f}, info.Size() - offset, nil
 }
 
 func (d directory) write(ctx context.Context, w write) error {

@@ -12,13 +12,15 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"example.org/tess/internal/platform/diskturns"
 )
 
 // directory goes through os.Root, which no path or symlink can leave. It opens
 // the root for each call, so that it follows a file system that is mounted again.
 type directory struct {
 	top   string
-	calls *shares
+	calls *diskturns.Shares
 }
 
 // directoryCalls only keeps the process alive. It is large because a file on tape holds its turn for minutes, and must not hold up those in its folder.
@@ -29,7 +31,7 @@ func openDirectory(dir string) (backend, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	return directory{dir, newShares(directoryCalls)}, root.Close()
+	return directory{dir, diskturns.NewShares(directoryCalls, directoryCalls)}, root.Close()
 }
 
 func classify(name string, err error) error {
@@ -48,10 +50,10 @@ func classify(name string, err error) error {
 }
 
 func (d directory) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
-	if err := d.calls.take(ctx, name); err != nil {
+	if err := d.calls.Take(ctx, name); err != nil {
 		return nil, 0, err
 	}
-	defer d.calls.give(name)
+	defer d.calls.Give(name)
 	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return nil, 0, err
@@ -83,10 +85,10 @@ func (d directory) String() string { return d.top }
 func (d directory) volumes(context.Context, string, bool) ([]volume, error) { return []volume{d}, nil }
 
 func (d directory) entries(ctx context.Context, folder string) (map[string]bool, error) {
-	if err := d.calls.take(ctx, folder); err != nil {
+	if err := d.calls.Take(ctx, folder); err != nil {
 		return nil, err
 	}
-	defer d.calls.give(folder)
+	defer d.calls.Give(folder)
 	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return nil, err
@@ -127,10 +129,10 @@ func timeText(t syscall.Timespec) string {
 }
 
 func (d directory) List(ctx context.Context, name string, found func(Entry) error) error {
-	if err := d.calls.take(ctx, name); err != nil {
+	if err := d.calls.Take(ctx, name); err != nil {
 		return err
 	}
-	defer d.calls.give(name)
+	defer d.calls.Give(name)
 	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return err
@@ -191,4 +193,20 @@ func (d directory) walk(ctx context.Context, root *os.Root, name string, info fs
 		}
 	}
 	return ctx.Err()
+}
+
+// sharedFile takes a turn for each read.
+type sharedFile struct {
+	ctx    context.Context
+	shares *diskturns.Shares
+	name   string
+	file   io.ReaderAt
+}
+
+func (f sharedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.shares.Take(f.ctx, f.name); err != nil {
+		return 0, err
+	}
+	defer f.shares.Give(f.name)
+	return f.file.ReadAt(p, offset)
 }

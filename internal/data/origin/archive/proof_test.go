@@ -17,6 +17,7 @@ import (
 
 	"example.org/tess/internal/data/remote"
 	"example.org/tess/internal/data/remote/remotetest"
+	"example.org/tess/internal/platform/diskturns"
 )
 
 func put(t *testing.T, path, data string) {
@@ -101,7 +102,9 @@ func provesMissing(t *testing.T, dir string, reopen func() Archive) {
 
 func TestMissingNeedsProof(t *testing.T) {
 	dir := t.TempDir() + "/store"
-	provesMissing(t, dir, func() Archive { return guard(directory{dir, newShares(directoryCalls)}, false) })
+	provesMissing(t, dir, func() Archive {
+		return guard(directory{dir, diskturns.NewShares(directoryCalls, directoryCalls)}, false)
+	})
 	url := serve(t, davOver(filepath.Dir(dir)))
 	provesMissing(t, dir, func() Archive { return open(t, Config{Location: url + "/store"}) })
 }

@@ -6,31 +6,35 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.org/tess/internal/platform/diskturns"
 )
 
 // Bug 6904.
 func TestCallsThatHangBelowAFolderLeaveTurnsForAllOthers(t *testing.T) {
 	for _, hung := range []string{"mount/N", "mount/N/file", "a/b/mount/N/c/file", "a/b/file"} {
 		synctest.Test(t, func(t *testing.T) {
-			d := directory{t.TempDir(), newShares(directoryCalls)}
-			well, ended := make(chan struct{}), atomic.Int64{}
+			d := directory{t.TempDir(), diskturns.NewShares(directoryCalls, directoryCalls)}
+			well, begun, ended := make(chan struct{}), atomic.Int64{}, atomic.Int64{}
 			for i := range 2 * directoryCalls {
 				name := strings.Replace(hung, "N", fmt.Sprint(i), 1)
 				go func() {
-					if d.calls.take(t.Context(), name) == nil {
+					if d.calls.Take(t.Context(), name) == nil {
+						begun.Add(1)
 						<-well
-						d.calls.give(name)
+						d.calls.Give(name)
 						ended.Add(1)
 					}
 				}()
 			}
 			synctest.Wait()
-			if held := d.calls.byPath[""].held; held < directoryCalls/2 || held > directoryCalls {
+			if held := begun.Load(); held < directoryCalls/2 || held > directoryCalls {
 				t.Errorf("%s: %d calls are out", hung, held)
 			}
 			soon, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -47,8 +51,8 @@ func TestCallsThatHangBelowAFolderLeaveTurnsForAllOthers(t *testing.T) {
 			}
 			close(well)
 			time.Sleep(2 * time.Second)
-			if synctest.Wait(); ended.Load() != 2*directoryCalls || len(d.calls.byPath) > 0 {
-				t.Errorf("%s: %d calls have ended, and %d shares are left", hung, ended.Load(), len(d.calls.byPath))
+			if synctest.Wait(); ended.Load() != 2*directoryCalls || !reflect.DeepEqual(d.calls, diskturns.NewShares(directoryCalls, directoryCalls)) {
+				t.Errorf("%s: %d calls have ended, and the shares are %v", hung, ended.Load(), d.calls)
 			}
 		})
 	}

@@ -1,21 +1,20 @@
-package archive
+package diskturns
 
 import (
 	"context"
-	"io"
 	"sync"
 	"time"
 )
 
-// shares bounds the calls that are out to a folder archive, each of which holds a thread for as long as its disk hangs.
+// Shares bounds the calls that are out to a tree of folders, each of which holds a thread for as long as its disk hangs.
 //
 // Any folder may be a mount, a link to one or a file on tape, and asking would hang too. So the bound is by path: each folder and
 // file may have seven eighths of what its siblings leave of their parent's share. Whatever hangs thus leaves turns for all beside it.
-type shares struct {
-	total int
+type Shares struct {
+	total, each int
 
 	mu     sync.Mutex
-	byPath map[string]*share // "" is the whole archive's; a path that holds none is absent
+	byPath map[string]*share // "" is the whole tree's; a path that holds none is absent
 }
 
 type share struct {
@@ -23,9 +22,12 @@ type share struct {
 	freed chan struct{} // nil until somebody waits
 }
 
-func newShares(total int) *shares { return &shares{total: total, byPath: map[string]*share{}} }
+// NewShares returns so many turns, of which one name may have each, however often its callers come again.
+func NewShares(total, each int) *Shares {
+	return &Shares{total: total, each: each, byPath: map[string]*share{}}
+}
 
-// downTo yields the whole archive, the folders above a name, and the name.
+// downTo yields the whole tree, the folders above a name, and the name.
 func downTo(name string) func(yield func(string) bool) {
 	return func(yield func(string) bool) {
 		for i := range len(name) + 1 {
@@ -36,8 +38,8 @@ func downTo(name string) func(yield func(string) bool) {
 	}
 }
 
-// take waits for a turn at a name. give must follow, unless it fails.
-func (s *shares) take(ctx context.Context, name string) error {
+// Take waits for a turn at a name. Give must follow, unless it fails.
+func (s *Shares) Take(ctx context.Context, name string) error {
 	for {
 		freed := s.try(name)
 		if freed == nil {
@@ -52,8 +54,11 @@ func (s *shares) take(ctx context.Context, name string) error {
 	}
 }
 
+// TryTake takes a turn at a name if one is free.
+func (s *Shares) TryTake(name string) bool { return s.try(name) == nil }
+
 // try takes a turn, or returns what tells of one's end in the share that is full.
-func (s *shares) try(name string) <-chan struct{} {
+func (s *Shares) try(name string) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	free := s.total
@@ -66,7 +71,7 @@ func (s *shares) try(name string) <-chan struct{} {
 		} else {
 			free -= (free + own.held) / 8
 		}
-		if free <= 0 {
+		if free <= 0 || path == name && own.held >= s.each {
 			if own.freed == nil {
 				own.freed = make(chan struct{}, 1)
 			}
@@ -82,7 +87,8 @@ func (s *shares) try(name string) <-chan struct{} {
 	return nil
 }
 
-func (s *shares) give(name string) {
+// Give ends a turn.
+func (s *Shares) Give(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for path := range downTo(name) {
@@ -98,20 +104,4 @@ func (s *shares) give(name string) {
 		default:
 		}
 	}
-}
-
-// sharedFile takes a turn for each read.
-type sharedFile struct {
-	ctx    context.Context
-	shares *shares
-	name   string
-	file   io.ReaderAt
-}
-
-func (f sharedFile) ReadAt(p []byte, offset int64) (int, error) {
-	if err := f.shares.take(f.ctx, f.name); err != nil {
-		return 0, err
-	}
-	defer f.shares.give(f.name)
-	return f.file.ReadAt(p, offset)
 }
