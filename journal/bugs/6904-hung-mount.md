@@ -4,7 +4,7 @@
 
 **Cause.** All reads shared 2,048 turns. Listings took none, so they could reach Go's limit of 10,000 threads.
 
-**Fix.** Every call takes a turn, and turns are shared out by path (`archive/shares.go`). A folder or file may hold seven eighths of what its siblings leave of their parent's share.
+**Fix.** Every call takes a turn, and turns are shared out by path (`diskturns/shares.go`). A folder or file may hold seven eighths of what its siblings leave of their parent's share.
 The table of mounts was not used: it misses links, automounts, and one hung server within a mount.
 
 **Test.** `TestCallsThatHangBelowAFolderLeaveTurnsForAllOthers`.

@@ -14,4 +14,4 @@ Ending the turn with its context was not enough by itself, since the next order 
 **Tests.** `crossing.TestAPartyThatHangsHoldsOnlyItsShareAndOnlyUntilItIsGivenUp` and `courier.TestOrdersThatHangKeepOnlySoManyThreadsAndHoldUpNoOtherDestination`. In the case that showed 7007, the threads now stay at 135.
 
 **Cost.** A thin link carries one transfer of each party at least, where it carried one in all. When a party joins, the link is overfull until the others' transfers end.
-The bound is the destination's: files that hang for good, one after another, at last stop that store's deliveries to all of it.
+The bound was at first the whole destination's, which caused [8860 and 8861](8860-8861-one-hung-file-took-a-destination.md).
