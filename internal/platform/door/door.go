@@ -143,7 +143,8 @@ func (c seatedConn) Close() error { return c.seat.Close() }
 func (c seatedTCP) Close() error  { return c.seat.Close() }
 
 // SetIdle says whether a connection is between requests, and so may be closed. One whose caller shows a certificate never is:
-// that is another server, whose probes must not queue behind a crowd. One that has come through no door is ignored.
+// that is another server, whose probes must not queue behind a crowd. So a server that asks for no certificates must not call this.
+// A connection that has come through no door is ignored.
 func SetIdle(conn *tls.Conn, idle bool) {
 	var s *seat
 	switch c := conn.NetConn().(type) {

@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/door"
 	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/logs"
 )
@@ -66,6 +67,7 @@ type Node struct {
 	callers        callers
 	startAgain     func() error
 	spareCores     bool
+	seats          func() int
 	saver          saver // of the identity
 	capacity       int64
 	found          *api.ServerFolder // of a store, at its start
@@ -92,7 +94,7 @@ type credentials struct {
 // The caller adds its handlers, calls Serve, and finally Close.
 func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	n := &Node{
-		Role: role, Dir: o.Dir, Log: o.Log, capacity: o.Capacity, startAgain: o.StartAgain, spareCores: o.SpareCores,
+		Role: role, Dir: o.Dir, Log: o.Log, capacity: o.Capacity, startAgain: o.StartAgain, spareCores: o.SpareCores, seats: door.Seats,
 		Metrics: prometheus.NewRegistry(), Keys: auth.NewKeyring(nil), Mux: http.NewServeMux(),
 	}
 	if n.startAgain == nil {

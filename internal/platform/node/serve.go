@@ -100,9 +100,9 @@ func (n *Node) TLS() *tls.Config {
 
 func (n *Node) behindDoor() net.Listener {
 	warning := rate.Sometimes{Interval: time.Minute}
-	return door.New(n.Listener, door.Seats, func() {
+	return door.New(n.Listener, n.seats, func() {
 		warning.Do(func() {
-			n.Log.Warn("callers take turns, since the limit on open files is too low for them all", "connections", door.Seats())
+			n.Log.Warn("callers take turns, since the limit on open files is too low for them all", "connections", n.seats())
 		})
 	})
 }
@@ -127,12 +127,14 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 		Handler:           requests.track(logPanics(n.Log, n.noteCalls(n.Mux))),
 		TLSConfig:         n.askingServers(n.TLS()),
 		ConnContext:       n.withPeer,
-		ConnState:         func(conn net.Conn, state http.ConnState) { door.SetIdle(conn.(*tls.Conn), state == http.StateIdle) },
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 10000, MaxReceiveBufferPerConnection: dial.Window, MaxReceiveBufferPerStream: dial.Window, MaxReadFrameSize: dial.Frame},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+	}
+	if server.TLSConfig.ClientAuth != tls.NoClientCert { // otherwise any caller may be another server, and keeps its seat
+		server.ConnState = func(conn net.Conn, state http.ConnState) { door.SetIdle(conn.(*tls.Conn), state == http.StateIdle) }
 	}
 	g.Go(func() error { return server.ServeTLS(n.behindDoor(), "", "") })
 	g.Go(func() error {
