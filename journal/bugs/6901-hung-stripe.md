@@ -5,7 +5,7 @@
 **Cause.** A run gave back its share of the window only on a heartbeat before its first frame, and only four windows could be lent. The origin tested a slow file only at byte 0.
 
 **Fix.** Only the origin can tell a slow archive from a slow link, so it says so. Each range has an allowance of waiting for the archive, at least half a second, which bytes earn back at 1 MiB/s (`origin/lateness.go`).
-When that is spent, its heartbeats say "stalled". The cache then counts the run against no window, asks for no more of that file until it ends, and reports the file as delayed (`cache/jams.go`).
+When that is spent, its heartbeats say "stalled". The cache then counts the run against no window, fetches no further ahead in that file until it ends ([8822](8822-hung-place-barred-a-whole-file.md)), and reports the file as delayed (`cache/jams.go`).
 
 Two ideas were dropped on paper. Lending the window to every late run would send ever more requests to an origin that is slow for everybody. Counting heartbeats in the cache takes up to 7 s for each run, and cannot see a crawl.
 

@@ -4,8 +4,9 @@ import "slices"
 
 // A jam is a file that its source's archive holds up, as when one server of a striped archive hangs.
 //
-// Its stuck runs take nothing from the link, so they count against no window. Its other runs are barred until none is stuck.
-// So a file has at most one window of runs out, however long it hangs, and other files have the whole link. It is guarded by link.mu.
+// Its stuck runs take nothing from the link, so they count against no window. Its other runs are barred until none is stuck,
+// or until a reader stands at one, whose place may be sound. So however long a file hangs, it has at most one window of runs out and
+// one run for each reader, and other files have the whole link. It is guarded by link.mu.
 type jam struct {
 	stuck  int
 	barred []*ticket
@@ -27,10 +28,19 @@ func (l *link) stick(t *ticket) {
 	})
 }
 
-// bar takes a ticket whose turn has come, if its file is jammed.
+// demand says that a reader can get no further without t.
+func (l *link) demand(t *ticket) {
+	l.change(t, func() {
+		if t.demanded = true; t.state == barred {
+			t.state = waiting
+		}
+	})
+}
+
+// bar takes a ticket whose turn has come, if its file is jammed and it only fetches ahead.
 func (l *link) bar(t *ticket) bool {
 	j := l.jams[t.jamKey()]
-	if j == nil {
+	if j == nil || t.demanded {
 		return false
 	}
 	if t.state, j.barred = barred, append(j.barred, t); t.onBarred != nil {

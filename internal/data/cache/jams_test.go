@@ -93,3 +93,36 @@ func TestAJammedFileHasAtMostOneWindowOut(t *testing.T) {
 		}
 	})
 }
+
+// Bug 8822.
+func TestAPlaceThatHangsHoldsUpOnlyItsOwnReaders(t *testing.T) {
+	const hung = 2 * minWindow // so that stuck runs fill a window
+	r := newRegion(t, longLease, 1, 1, 1<<30)
+	f, well := r.add(4*hung), make(chan struct{})
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		offset, _ := req.Range(f.tree)
+		if offset >= hung {
+			return r.honest(ctx, req, out)
+		}
+		return out.Send(f.tree, hanging{bytes.NewReader(f.data[offset:]), func() {
+			out.Stalled(true)
+			select {
+			case <-well:
+			case <-ctx.Done():
+			}
+		}})
+	})
+	defer r.crowd(1, f)()
+	defer close(well)
+	l := r.caches["c0"].link
+	waittest.Until(t, "the file to jam", func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return len(l.jams) > 0
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := r.try(ctx, r.clientOf(r.Directory), f, 2*hung, hung); err != nil {
+		t.Errorf("a reader of sound parts: %v", err)
+	}
+}

@@ -101,6 +101,7 @@ func (r *reading) awaitBlock(ctx context.Context) error {
 	if run == nil || run.first > r.at {
 		return err // the block has come meanwhile
 	}
+	c.link.demand(&run.ticket)
 	for err = errInterrupted; errors.Is(err, errInterrupted); {
 		var underused <-chan struct{}
 		if r.tries.failures == 0 && r.ahead < r.end {

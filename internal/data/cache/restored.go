@@ -60,7 +60,7 @@ func (c *Cache) relog(ctx context.Context, entry *api.File, urgent bool) (conten
 	f.Patience = c.originPatience()
 	asking := c.relogged.asking.DoChan(fmt.Sprint(entry.GetId(), " ", entry.GetRestore(), " ", urgent), func() (any, error) {
 		var logged content.File
-		r := &run{entry: entry, want: content.FileOf(entry), end: 1, forHash: true, ticket: ticket{file: entry.GetId(), urgent: urgent}, launch: func() {}}
+		r := &run{entry: entry, want: content.FileOf(entry), end: 1, forHash: true, ticket: ticket{file: entry.GetId(), urgent: urgent, demanded: urgent}, launch: func() {}}
 		err := c.fetchOriginal(f, r, func(file content.File, _ content.Block) error {
 			logged = file
 			return nil

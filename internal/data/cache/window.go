@@ -121,6 +121,7 @@ type ticket struct {
 	// onBarred, if set, is called with link.mu held.
 	onBarred func()
 	urgent   bool
+	demanded bool
 	state    ticketState
 	bytes    int64
 	admitted chan struct{}
