@@ -266,16 +266,25 @@ func (p *place) place(id uint64, first, count int64, need blockstore.Need) (*Wri
 // Watch is File.Watch.
 func (w *Writer) Watch(giveUp context.CancelCauseFunc) (stop func() bool) { return w.at.watch(giveUp) }
 
-// Prepare is blockstore.Writer.Prepare.
+// Prepare is blockstore.Writer.Prepare. Its success does not show that the disk takes writes.
 func (w *Writer) Prepare() error { return w.onDisk(w.Writer.Prepare) }
 
 // Flush is blockstore.Writer.Flush.
-func (w *Writer) Flush() error { return w.onDisk(w.Writer.Flush) }
+func (w *Writer) Flush() error { return w.store(w.Writer.Flush) }
 
 // Close ends the run.
 func (w *Writer) Close() {
 	w.Writer.Close()
 	w.at.disk.offer(w.id)
+}
+
+// store is onDisk for a call that writes blocks. Only its success ends a series of failures.
+func (w *Writer) store(write func() error) error {
+	err := w.onDisk(write)
+	if err == nil && !w.Passing() {
+		w.at.disk.noteWrite(nil)
+	}
+	return err
 }
 
 func (w *Writer) onDisk(call func() error) (err error) {
@@ -286,12 +295,10 @@ func (w *Writer) onDisk(call func() error) (err error) {
 	d.calls.do(1, func() int64 { err = call(); return 0 })
 	d.writes.Give()
 	switch {
-	case w.Passing() || errors.Is(err, blockstore.ErrReplaced): // which says nothing of the disk
+	case err == nil || w.Passing() || errors.Is(err, blockstore.ErrReplaced): // which says nothing of the disk
 		return err
 	case d.noteWrite(err):
 		return fmt.Errorf("%w: %w", ErrRefusing, err)
-	case err != nil:
-		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	return nil
+	return fmt.Errorf("%w: %w", ErrDisk, err)
 }

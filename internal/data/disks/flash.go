@@ -123,7 +123,7 @@ func (f *File) copyRun(ctx context.Context, at, end int64, need blockstore.Need)
 	known := f.Content()
 	write := func(r sealed.Records) error {
 		defer f.flash.disk.set.copiedBytes.Add(content.Bytes(known.Size, r.First, r.End))
-		return w.onDisk(func() error { return w.Write(r) })
+		return w.store(func() error { return w.Write(r) })
 	}
 	err = w.Prepare()
 	for before := int64(-1); err == nil && at > before && at < end; {
