@@ -33,7 +33,7 @@ func copyAt(source archive.Source, file *api.File) copyOf {
 
 type breakPlace struct {
 	offset int64
-	until  time.Time // after which a pass is tried anyway, for an archive that gives only whole files
+	until  time.Time // after which a pass is tried anyway
 }
 
 // checkBreak fails while a copy cannot be read at the place where its last pass broke.
@@ -44,8 +44,8 @@ func (t *trees) checkBreak(ctx context.Context, source archive.Source, file *api
 	if time.Now().After(place.until) {
 		return nil
 	}
-	data, _, err := source.Read(ctx, file.GetPath(), place.offset, pastBreak)
-	if noGoodCopy(err) || errors.Is(err, archive.ErrUnproven) { // which is for the pass to weigh
+	data, _, err := source.Read(archive.Verified(ctx), file.GetPath(), place.offset, pastBreak)         // none of it is used
+	if noGoodCopy(err) || errors.Is(err, archive.ErrUnproven) || errors.Is(err, archive.ErrWholeOnly) { // which are for the pass to weigh
 		return nil
 	} else if err == nil {
 		defer data.Close()

@@ -83,9 +83,9 @@ func (t *trees) weighAbsence(file *api.File, err error) error {
 }
 
 // readWhole passes a whole file to use.
-func (t *trees) readWhole(p *preparation, file *api.File, use func(io.Reader) error) error {
+func (t *trees) readWhole(ctx context.Context, p *preparation, file *api.File, use func(io.Reader) error) error {
 	defer p.reading()()
-	data, err := t.read(t.life, file, 0, file.GetSize())
+	data, err := t.read(ctx, file, 0, file.GetSize())
 	if err != nil {
 		return err
 	}
@@ -116,11 +116,11 @@ type reading struct {
 }
 
 // hash leaves out the adler32, which takes longer than all else, if there is none to compare it with.
-func (t *trees) hash(p *preparation, file *api.File, withAdler32 bool) (r reading, err error) {
+func (t *trees) hash(ctx context.Context, p *preparation, file *api.File, withAdler32 bool) (r reading, err error) {
 	p.takeTurn(file.GetSize())
 	defer p.endTurn()
 	adler, crc := adler32.New(), crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	err = t.readWhole(p, file, func(data io.Reader) (err error) {
+	err = t.readWhole(ctx, p, file, func(data io.Reader) (err error) {
 		also := []io.Writer{crc}
 		if withAdler32 {
 			also = append(also, adler)
@@ -146,7 +146,7 @@ func (t *trees) checksum(p *preparation, file *api.File) (uint32, error) {
 	p.takeTurn(file.GetSize())
 	defer p.endTurn()
 	crc := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	err := t.readWhole(p, file, func(data io.Reader) error {
+	err := t.readWhole(t.life, p, file, func(data io.Reader) error {
 		_, err := io.CopyN(crc, data, file.GetSize())
 		return err
 	})
@@ -156,7 +156,7 @@ func (t *trees) checksum(p *preparation, file *api.File) (uint32, error) {
 // recall waits for the first byte of a file that was slow to answer. If it is slow again, every range might be, so it is spooled whole.
 func (t *trees) recall(p *preparation, file *api.File) error {
 	began := time.Now()
-	return t.readWhole(p, file, func(data io.Reader) error {
+	return t.readWhole(archive.Verified(t.life), p, file, func(data io.Reader) error {
 		if time.Since(began) < stallAfter || t.checkBreak(t.life, t.archive, file) != nil {
 			return nil //nolint:nilerr // the ranges before the break can still be sent
 		}
@@ -172,6 +172,7 @@ func (t *trees) recall(p *preparation, file *api.File) error {
 
 // openRange returns the bytes that a request asks for, of a file whose tree is made.
 func (t *trees) openRange(ctx context.Context, file *api.File, req content.Request, tree *content.Tree) (io.ReadCloser, error) {
+	ctx = archive.Verified(ctx) // by the tree
 	offset, length := req.Range(tree)
 	if data := t.spool.open(key(file), offset, length); data != nil {
 		return data, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/adler32"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -46,18 +47,24 @@ func (f faultyFile) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func newFaultySite(t *testing.T, size int, before func(ctx context.Context, offset int64) error) (*site, *faulty) {
-	a := &faulty{data: parceltest.Noise("file", size), before: before}
+func newSiteServing(t *testing.T, data []byte, serve http.HandlerFunc) *site {
 	s := newSiteOn(t, nodetest.New(t, &api.Settings{LeaseS: 60}), 0, func(_ http.Handler, w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/file" || r.Method == "PROPFIND" {
 			http.NotFound(w, r)
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(w, r, "", time.Time{}, faultyFile{bytes.NewReader(a.data), a, w, r.Context()})
+		serve(w, r)
 	})
-	s.data, s.entry.Size = a.data, int64(size)
-	return s, a
+	s.data, s.entry.Size = data, int64(len(data))
+	return s
+}
+
+func newFaultySite(t *testing.T, size int, before func(ctx context.Context, offset int64) error) (*site, *faulty) {
+	a := &faulty{data: parceltest.Noise("file", size), before: before}
+	return newSiteServing(t, a.data, func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Time{}, faultyFile{bytes.NewReader(a.data), a, w, r.Context()})
+	}), a
 }
 
 // Bug 6902.
@@ -144,4 +151,43 @@ func TestATreeThatIsMadeAheadOfNeedIsKeptThoughNothingConfirmsItButASecondReadin
 	if outcome != api.HashAheadResponse_OUTCOME_UNSPECIFIED {
 		t.Errorf("it ended in %v", outcome)
 	}
+}
+
+// Bug 8824.
+func TestAnArchiveThatGivesOnlyWholeFilesIsReadAgainAfterABreak(t *testing.T) {
+	t.Parallel()
+	data := parceltest.Noise("file", 4<<20)
+	var broken atomic.Bool
+	s := newSiteServing(t, data, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"one"`)
+		w.Header().Set("Content-Length", fmt.Sprint(len(data)))
+		if r.Method == http.MethodGet && !broken.Swap(true) {
+			_, _ = w.Write(data[:2<<20])
+			return
+		}
+		_, _ = w.Write(data)
+	})
+	if err := s.read(); err != nil {
+		s.check(s.read())
+	}
+}
+
+// Bug 8820.
+func TestShortAnswersWithNoVersionAreJoinedOnlyUnderAChecksum(t *testing.T) {
+	t.Parallel()
+	data := parceltest.Noise("file", 4<<20)
+	s := newSiteServing(t, data, func(w http.ResponseWriter, r *http.Request) {
+		var first, last int
+		if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil {
+			r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, min(last, first+1<<20-1)))
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	})
+	s.entry.Adler32 = nil
+	if err := s.read(); err == nil || content.Permanent(err) {
+		t.Errorf("with no checksum: %v", err)
+	}
+	s.entry.Id++
+	s.entry.Adler32 = new(adler32.Checksum(data))
+	s.check(s.read())
 }

@@ -155,7 +155,11 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 				return nil, err
 			}
 		}
-		r, err := t.hash(p, file, adler32 != nil || unchecked)
+		pass := t.life
+		if adler32 != nil || len(file.GetHash()) > 0 {
+			pass = archive.Verified(pass)
+		}
+		r, err := t.hash(pass, p, file, adler32 != nil || unchecked)
 		if err != nil {
 			return nil, err
 		}

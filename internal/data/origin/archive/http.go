@@ -41,6 +41,7 @@ type server struct {
 	access    *remote.Client
 	client    *http.Client
 	authorize func(*http.Request) error
+	spares    *spares
 	xrootd    *atomic.Bool // it has been seen to be XRootD
 }
 
@@ -52,7 +53,7 @@ func newServer(base *url.URL, cfg Config) (*server, error) {
 		return nil, err
 	}
 	client := &http.Client{Transport: keepPath{access}, CheckRedirect: remote.CheckRedirect}
-	return &server{base: *base, access: access, client: client, authorize: func(*http.Request) error { return nil }, xrootd: new(atomic.Bool)}, nil
+	return &server{base: *base, access: access, client: client, authorize: func(*http.Request) error { return nil }, spares: newSpares(), xrootd: new(atomic.Bool)}, nil
 }
 
 func (s *server) url(name string) *url.URL { return remote.Below(s.base, name) }
@@ -85,6 +86,7 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 		return nil, fmt.Errorf("%s: %w", s.base.Host, err)
 	}
 	watchdog.Pause()
+	s.spares.heard(began)
 	body := resp.Body
 	resp.Body = readCloser{watchdog.Reader(body), closerFunc(func() error { defer cancel(nil); return body.Close() })}
 	if remote.IsXRootD(resp) {
@@ -100,7 +102,7 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 // ask is do for a request that may be repeated. One refusal by a busy server would otherwise undo a whole listing.
 func (s *server) ask(ctx context.Context, method string, u *url.URL, header http.Header, content string) (*http.Response, error) {
 	for try := 1; ; try++ {
-		resp, err := insist(ctx, func(ctx context.Context) (*http.Response, error) {
+		resp, err := s.spares.insist(ctx, func(ctx context.Context) (*http.Response, error) {
 			return s.do(ctx, method, u, header.Clone(), strings.NewReader(content))
 		})
 		if errors.Is(err, errHungUp) && try < mostTries {
@@ -212,8 +214,11 @@ func (s *server) Read(ctx context.Context, name string, offset, length int64) (i
 	if err != nil {
 		return nil, 0, err
 	}
-	return &transfer{ctx: ctx, server: s, name: name, size: size, stamp: stampOf(resp), at: offset, end: min(offset+length, size), body: resp.Body}, size, nil
+	return &transfer{ctx: ctx, server: s, name: name, size: size, version: versionOf(resp), from: offset, at: offset, end: min(offset+length, size), body: resp.Body}, size, nil
 }
+
+// ErrWholeOnly says that a server offers all of a file when it is asked for a part.
+var ErrWholeOnly = errors.New("ignores the range")
 
 // get returns an answer that begins at offset and may end anywhere, and the file's size.
 func (s *server) get(ctx context.Context, name string, offset, length int64) (*http.Response, int64, error) {
@@ -237,7 +242,7 @@ func (s *server) get(ctx context.Context, name string, offset, length int64) (*h
 	case http.StatusOK: // the whole file
 		size = resp.ContentLength
 		if size < 0 || offset > 0 && size > 0 {
-			err = fmt.Errorf("%s ignores the range in a request for %q", s.base.Host, name)
+			err = fmt.Errorf("%s %w in a request for %q", s.base.Host, ErrWholeOnly, name)
 		}
 	case http.StatusRequestedRangeNotSatisfiable:
 		_ = resp.Body.Close()

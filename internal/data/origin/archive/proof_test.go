@@ -307,6 +307,7 @@ func TestARangeThatIsShorterThanAskedIsContinued(t *testing.T) {
 		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
 		r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, min(last, first+3)))
 		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("ETag", `"one"`)
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(data))
 	}))})
 	for _, r := range [][2]int64{{0, 26}, {3, 8}, {5, 2}, {17, 99}} {

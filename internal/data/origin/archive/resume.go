@@ -7,85 +7,29 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 )
 
-// No single connection to a server is counted on. An answer that ends early is continued from where it ended, and one that is
-// silent is asked for again. It may be silent because its file is on tape, so the second request goes beside it, and not in its place.
+// An answer that ends early is continued from where it ended, but two answers are joined only on proof that they are of one version of
+// the file. The proof is a version that both state, or a checksum that the caller holds. A second reading is none, since it may mix alike.
 
-// A silent request gets another beside it after firstSpare. That one is replaced at intervals that double up to lastSpare.
-const firstSpare, lastSpare = 10 * time.Second, time.Minute
+type verifiedKey struct{}
 
-// beside makes spare requests until end is called. When one is answered it calls interrupt, and end returns that answer.
-func beside(ctx context.Context, again func(context.Context) (*http.Response, error), interrupt func()) (end func() *http.Response) {
-	wanted, stop := context.WithCancel(ctx)
-	spare := make(chan *http.Response, 1)
-	timer := time.AfterFunc(firstSpare, func() {
-		defer close(spare)
-		for wait := firstSpare; wanted.Err() == nil; wait = min(2*wait, lastSpare) {
-			if resp := tryFor(ctx, wanted, wait, again); resp != nil { //nolint:bodyclose // end's caller does
-				spare <- resp
-				interrupt()
-				return
-			}
-		}
-	})
-	return func() *http.Response {
-		if stop(); timer.Stop() {
-			return nil
-		}
-		return <-spare
-	}
+// Verified marks readings whose bytes are used only if they have a checksum that is already known.
+func Verified(ctx context.Context) context.Context {
+	return context.WithValue(ctx, verifiedKey{}, true)
 }
 
-// tryFor returns a good answer that lives as long as ctx, or nil once the wait is over or it is no longer wanted.
-func tryFor(ctx, wanted context.Context, wait time.Duration, ask func(context.Context) (*http.Response, error)) *http.Response {
-	wanted, stop := context.WithTimeout(wanted, wait)
-	defer stop()
-	ctx, cancel := context.WithCancel(ctx)
-	keep := context.AfterFunc(wanted, cancel)
-	resp, err := ask(ctx)
-	if err == nil && resp.StatusCode/100 == 2 && keep() {
-		return endingWith(resp, cancel)
-	} else if cancel(); err == nil {
-		_ = resp.Body.Close()
-	}
-	<-wanted.Done()
-	return nil
-}
-
-// endingWith has the closing of an answer end its request, which also interrupts a Read.
-func endingWith(resp *http.Response, cancel func()) *http.Response {
-	body := resp.Body
-	resp.Body = readCloser{body, closerFunc(func() error { cancel(); return body.Close() })}
-	return resp
-}
-
-// insist is do, with spares.
-func insist(ctx context.Context, do func(context.Context) (*http.Response, error)) (*http.Response, error) {
-	own, cancel := context.WithCancel(ctx)
-	end := beside(ctx, do, cancel)
-	resp, err := do(own)
-	spare := end()
-	if spare == nil && err == nil {
-		return endingWith(resp, cancel), nil
-	}
-	if cancel(); spare == nil {
-		return nil, err
-	} else if err == nil {
-		_ = resp.Body.Close()
-	}
-	return spare, nil
-}
-
-// A transfer reads bytes [at, end) of a file, from as many answers as that takes.
+// A transfer reads bytes [from, end) of a file, from as many answers as that takes.
 type transfer struct {
 	ctx     context.Context
 	server  *server
 	name    string
 	size    int64
-	stamp   uint64 // of the first answer
-	at, end int64
+	version string // of body
+
+	from, at, end int64
 
 	body io.ReadCloser
 	// short says that the last answer promised less than was asked for, as RFC 9110 allows, and gave all that.
@@ -95,11 +39,28 @@ type transfer struct {
 	fruitless int
 }
 
-var errChanged = errors.New("changed while it was read")
+var (
+	errChanged   = errors.New("changed while it was read, or its servers have different versions")
+	errNoVersion = errors.New("the archive states no version (a strong ETag or a date) and no checksum is known, so another answer cannot be joined to it")
+)
 
-func stampOf(resp *http.Response) uint64 {
-	return httpStamp(resp.Header.Get("ETag"), resp.Header.Get("Last-Modified"))
+// versionOf is empty unless an answer has what RFC 9110 calls a strong validator.
+func versionOf(resp *http.Response) string {
+	etag, modified := resp.Header.Get("ETag"), resp.Header.Get("Last-Modified")
+	written, errWritten := http.ParseTime(modified)
+	sent, errSent := http.ParseTime(resp.Header.Get("Date"))
+	strongTag := strings.Trim(etag, `"`) != "" && !strings.HasPrefix(etag, "W/")
+	strongDate := errWritten == nil && errSent == nil && sent.Sub(written) >= time.Second
+	if !strongTag && !strongDate {
+		return ""
+	}
+	return etag + " " + modified
 }
+
+// needsVersion reports whether the next answer must state the version of the bytes that have been given.
+func (t *transfer) needsVersion() bool { return t.at > t.from && t.ctx.Value(verifiedKey{}) == nil }
+
+func (t *transfer) adopt(resp *http.Response) { t.body, t.version = resp.Body, versionOf(resp) }
 
 func (t *transfer) Read(p []byte) (int, error) {
 	for t.at < t.end && len(p) > 0 {
@@ -109,10 +70,10 @@ func (t *transfer) Read(p []byte) (int, error) {
 			}
 		}
 		body := t.body
-		end := beside(t.ctx, t.rest, func() { _ = body.Close() }) //nolint:bodyclose // it becomes t.body
+		end := t.server.spares.beside(t.ctx, t.rest, func() { _ = body.Close() }) //nolint:bodyclose // it becomes t.body
 		n, err := body.Read(p[:min(int64(len(p)), t.end-t.at)])
 		if spare := end(); spare != nil { //nolint:bodyclose // likewise
-			t.body = spare.Body
+			t.adopt(spare)
 			continue
 		}
 		if t.at, t.broken, t.short = t.at+int64(n), err, errors.Is(err, io.EOF); n > 0 {
@@ -129,14 +90,18 @@ func (t *transfer) Read(p []byte) (int, error) {
 // resume replaces a body that has ended.
 func (t *transfer) resume() error {
 	_ = t.body.Close()
-	for t.fruitless < mostTries && !errors.Is(t.broken, errChanged) {
+	ended := t.broken
+	for t.fruitless < mostTries {
+		if errors.Is(t.broken, errChanged) || errors.Is(t.broken, errNoVersion) || errors.Is(t.broken, ErrWholeOnly) {
+			return fmt.Errorf("an answer ended at byte %d (%s): %w", t.at, ended.Error(), t.broken)
+		}
 		if atOnce := t.short && t.fruitless == 0; !atOnce && !sleep(t.ctx, firstPause<<t.fruitless) {
 			break
 		}
 		t.fruitless++
 		resp, err := t.rest(t.ctx) //nolint:bodyclose // it becomes t.body
 		if t.broken = err; err == nil {
-			t.body = resp.Body
+			t.adopt(resp)
 			return nil
 		}
 	}
@@ -148,6 +113,9 @@ func (t *transfer) resume() error {
 
 // rest returns an answer for what remains, once its first byte has come.
 func (t *transfer) rest(ctx context.Context) (*http.Response, error) {
+	if t.needsVersion() && t.version == "" {
+		return nil, errNoVersion
+	}
 	resp, size, err := t.server.get(ctx, t.name, t.at, t.end-t.at)
 	if errors.Is(err, ErrMissing) { // which is for a new Read to prove
 		err = fmt.Errorf("%q %w", t.name, errChanged)
@@ -156,7 +124,7 @@ func (t *transfer) rest(ctx context.Context) (*http.Response, error) {
 		return nil, err
 	}
 	first := make([]byte, 1)
-	if size != t.size || !t.short && stampOf(resp) != t.stamp {
+	if size != t.size || t.needsVersion() && versionOf(resp) != t.version {
 		err = fmt.Errorf("%q %w", t.name, errChanged)
 	} else if _, err = io.ReadFull(resp.Body, first); err == nil {
 		resp.Body = readCloser{io.MultiReader(bytes.NewReader(first), resp.Body), resp.Body}

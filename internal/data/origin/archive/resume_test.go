@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -24,6 +25,8 @@ type flaky struct {
 	before      func(ctx context.Context, answer int64, from, at int) error
 	asked, sent atomic.Int64
 	open        atomic.Int64
+	most        int // bytes in an answer, if not 0
+	verified    bool
 }
 
 type readerFunc func([]byte) (int, error)
@@ -33,6 +36,9 @@ func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 func (f *flaky) RoundTrip(req *http.Request) (*http.Response, error) {
 	var from, last int
 	_, _ = fmt.Sscanf(req.Header.Get("Range"), "bytes=%d-%d", &from, &last)
+	if f.most > 0 {
+		last = min(last, from+f.most-1)
+	}
 	answer, at := f.asked.Add(1), from
 	f.open.Add(1)
 	context.AfterFunc(req.Context(), func() { f.open.Add(-1) })
@@ -40,7 +46,7 @@ func (f *flaky) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	header := http.Header{"Content-Range": {fmt.Sprintf("bytes %d-%d/%d", from, last, len(f.data))}}
-	if f.etag != nil {
+	if header.Set("ETag", `"one"`); f.etag != nil {
 		header.Set("ETag", f.etag(answer))
 	}
 	body := readerFunc(func(p []byte) (int, error) {
@@ -55,11 +61,18 @@ func (f *flaky) RoundTrip(req *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusPartialContent, Header: header, Body: io.NopCloser(body), ContentLength: int64(last + 1 - from), Request: req}, nil
 }
 
+func (f *flaky) server() *server {
+	f.data = parceltest.Noise("file", 100_000)
+	return &server{base: url.URL{Scheme: "http", Host: "archive.invalid"}, client: &http.Client{Transport: f}, authorize: func(*http.Request) error { return nil }, spares: newSpares(), xrootd: new(atomic.Bool)}
+}
+
 func (f *flaky) readAll(t *testing.T) error {
 	t.Helper()
-	f.data = parceltest.Noise("file", 100_000)
-	s := &server{base: url.URL{Scheme: "http", Host: "archive.invalid"}, client: &http.Client{Transport: f}, authorize: func(*http.Request) error { return nil }, xrootd: new(atomic.Bool)}
-	data, _, err := s.Read(t.Context(), "file", 0, int64(len(f.data)))
+	s, ctx := f.server(), t.Context()
+	if f.verified {
+		ctx = Verified(ctx)
+	}
+	data, _, err := s.Read(ctx, "file", 0, int64(len(f.data)))
 	if err != nil {
 		return err
 	}
@@ -152,4 +165,105 @@ func TestASlowAnswerIsNotGivenUpForItsSpares(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 8820.
+func TestAnswersAreJoinedOnlyOnProofOfOneVersion(t *testing.T) {
+	for name, c := range map[string]struct {
+		etag func(int64) string
+		want error
+	}{
+		"same":    {nil, nil},
+		"in turn": {func(answer int64) string { return fmt.Sprint(answer % 2) }, errChanged},
+		"absent":  {func(int64) string { return "" }, errNoVersion},
+		"weak":    {func(int64) string { return `W/"one"` }, errNoVersion},
+	} {
+		for _, verified := range []bool{false, true} {
+			for _, f := range []*flaky{{before: breaksAfter(7000)}, {before: breaksAfter(1 << 20), most: 7000}} {
+				synctest.Test(t, func(t *testing.T) {
+					f.etag, f.verified = c.etag, verified
+					if err := f.readAll(t); verified && err != nil || !verified && !errors.Is(err, c.want) {
+						t.Errorf("%s, short: %v, verified: %v: got %v", name, f.most > 0, verified, err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestADateIsAVersionOnceItsSecondHasPassed(t *testing.T) {
+	now := time.Now().UTC()
+	for age, want := range map[time.Duration]bool{0: false, time.Hour: true} {
+		header := http.Header{"Date": {now.Format(http.TimeFormat)}, "Last-Modified": {now.Add(-age).Format(http.TimeFormat)}}
+		if got := versionOf(&http.Response{Header: header}); (got != "") != want {
+			t.Errorf("after %v it is %q", age, got)
+		}
+	}
+}
+
+func TestAnAnswerThatGaveNothingIsReplacedWithoutAVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &flaky{etag: func(int64) string { return "" }, before: func(ctx context.Context, answer int64, _, at int) error {
+			if answer == 1 && at == 0 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}}
+		check(t, f.readAll(t))
+	})
+}
+
+// readMany begins readings a millisecond apart, and returns how long they took.
+func (f *flaky) readMany(t *testing.T, count int) time.Duration {
+	s, began := f.server(), time.Now()
+	var all sync.WaitGroup
+	for range count {
+		time.Sleep(time.Millisecond)
+		all.Go(func() {
+			data, _, err := s.Read(t.Context(), "file", 0, 1000)
+			if err == nil {
+				_, err = io.Copy(io.Discard, data)
+				_ = data.Close()
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	return time.Since(began)
+}
+
+// Bug 8821.
+func TestSparesDoNotLengthenAQueue(t *testing.T) {
+	const readings = 200
+	for queuedAt, mostInVain := range map[int]int64{-1: 0, 0: mostSpares * 10} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			f := &flaky{before: func(ctx context.Context, answer int64, _, at int) error {
+				if at == queuedAt {
+					sleep(ctx, time.Until(began.Add(time.Duration(answer)*time.Second/2)))
+				}
+				return ctx.Err()
+			}}
+			if f.readMany(t, readings); f.asked.Load() > readings+mostInVain {
+				t.Errorf("with a queue at %d there were %d requests", queuedAt, f.asked.Load())
+			}
+		})
+	}
+}
+
+func TestManyLostRequestsAreAllAskedForAgainSoon(t *testing.T) {
+	const readings = 200
+	synctest.Test(t, func(t *testing.T) {
+		f := &flaky{before: func(ctx context.Context, answer int64, _, _ int) error {
+			if answer <= readings && answer%10 > 0 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}}
+		if took := f.readMany(t, readings); took > 2*firstSpare {
+			t.Errorf("it took %v", took)
+		}
+	})
 }
