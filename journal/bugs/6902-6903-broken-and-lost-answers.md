@@ -10,7 +10,7 @@
 - A request or a body that is silent for 10 s gets a spare request beside it, which is replaced at intervals that double up to a minute. The first is kept, since giving it up could restart a wait for tape.
 - A pass that has failed leaves its place behind, and the next one tries there first (`origin/breaks.go`). A rest between passes was the other idea. It would still reread the file for ever, and delay its recovery.
 
-An archive with no ETag or date could have two versions of a file joined, as it could by a write during one answer. A checksum or the second reading catches both.
+An archive with no ETag or date could have two versions of a file joined, as it could by a write during one answer. We thought that a checksum or the second reading would catch both. That was wrong, and so was the cost below: see [8820 and 8821](8820-8821-8824-joins-spares-and-whole-files.md).
 
 **Tests.** `archive/resume_test.go`, and `TestAFileWithAnUnreadablePlaceIsNotReadUpToThereEachTime`.
 
