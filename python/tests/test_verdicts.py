@@ -411,6 +411,27 @@ def test_a_file_that_has_gone_fits_a_pattern_that_recurses_twice(gate, tmp_path,
         task.result()
 
 
+@pytest.mark.parametrize(
+    ("pattern", "gone", "is_lacked"),
+    [
+        ("**/gain", "gain", True),
+        ("**/gain", "old/gain", True),
+        ("**/*", "gain", True),
+        ("**/gain", "log", False),
+        ("*", "log", False),
+    ],
+)
+def test_a_pattern_from_above_is_matched_name_by_name(gate, tmp_path, monkeypatch, pattern, gone, is_lacked):
+    (path := tmp_path / "top/work" / gone).parent.mkdir(parents=True)
+    path.touch()
+    monkeypatch.chdir(tmp_path / "top/work")
+    task = tess.map(lambda _: tess.Max(len(list(Path("..").glob(pattern)))), "tree", after=gate[0])
+    shutil.rmtree("old") if "/" in gone else os.remove(gone)
+    gate[1]()
+    with pytest.raises(tess.TaskFailed, match="cannot see") if is_lacked else nullcontext():  # bug 8940
+        assert task.result() == (pattern == "*")
+
+
 def test_a_python_that_was_built_for_an_old_c_library_can_check_a_map(monkeypatch):
     monkeypatch.delattr(os, "O_PATH", raising=False)  # bug 8809
     assert tess.map(count, "tree").result() == 3800

@@ -152,6 +152,15 @@ def _of_chance(answer: Flat, varying: set[str]) -> str:
     return ""
 
 
+def _fits(names: list[str], parts: list[str], is_folder: bool) -> bool:
+    """Whether a glob pattern could match a path or, for a folder, something within it. Both are split at slashes."""
+    if not names or not parts:
+        return not names and (is_folder or not parts)
+    if parts[0] == "**":
+        return len(parts) == 1 or _fits(names, parts[1:], is_folder) or _fits(names[1:], parts, is_folder)
+    return fnmatch.fnmatchcase(names[0], parts[0]) and _fits(names[1:], parts[1:], is_folder)
+
+
 class Caller:
     """The session as it was when it sent a function. The methods from `compare` on run in its waiting fork."""
 
@@ -210,11 +219,9 @@ class Caller:
         ):
             for pattern, found, inode in lacks:
                 is_folder = os.path.basename(path) in self._folders  # which may have held anything
-                parts = pattern.split("/")[: path.count("/") + 1]
-                top = "/".join(parts) if is_folder else re.sub(r"(/\*\*)+/", "/", pattern)
                 was_seen = inode == self._inode or any(places.is_within(one, [path]) for one in found)
                 is_module = pattern.endswith("/__init__.py")  # of a namesake, which an import looks for in vain
-                if fnmatch.fnmatchcase(path, top) and not was_seen and not is_module:
+                if _fits(path.split("/"), pattern.split("/"), is_folder) and not was_seen and not is_module:
                     yield path
 
     def compare(
