@@ -1,6 +1,7 @@
 package logtail
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -52,7 +53,14 @@ func (o *office) suspects(said func(*store) word) map[*store]bool {
 
 // hiders returns the stores that are silent or have lost their copy, and that could hide an entry with some other.
 // One that an operator has removed or declared lost is not waited for, though it may be that other.
-func (o *office) hiders(said func(*store) word) map[*store]bool {
+// One that has more of the group before the restore is not claimed, but has shown a disk with nothing of this group, as a new store does.
+func (o *office) hiders(answer func(*store) word) map[*store]bool {
+	said := func(s *store) word {
+		if errors.Is(s.trouble, errOutran) && !o.seated(s) {
+			return restarted
+		}
+		return answer(s)
+	}
 	found, all := map[*store]bool{}, slices.AppendSeq(slices.Clone(o.removed), maps.Values(o.stores))
 	nobodyAnswers := o.count(func(s *store) bool { return said(s) > silent }) == 0
 	for _, s := range o.stores {
