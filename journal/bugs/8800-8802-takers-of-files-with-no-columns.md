@@ -8,7 +8,7 @@ An empty Parquet job that lacked a column, or had other types, passed, and pyarr
 **Cause.** Only the job and its pilot knew the name. The leader took the file for no part in a merge, and for an ordinary one everywhere else. The comparison of columns left out every empty Parquet job, though only those with unknown columns were set apart.
 
 **The rule.** A file under the skim's name is always compared. Any other is a stand-in, which answers to that name, and which no job gets together with a real file, except as the friend of one input (`userapi/empty.go`).
-So chains and datasets leave it out where its sample has another file, and `--gather` and `--with` where there is any other. An extension of a dataset drops those of its base. A merge treats its job as one with nothing to merge.
+So chains leave it out where its sample has another file, and `--gather`, `--with` and ([since 8930](8930-a-dataset-of-samples-mixed-empty-files.md)) datasets where there is any other. An extension of a dataset drops those of its base. A merge treats its job as one with nothing to merge.
 `get` and deliveries copy it under its own name, which a pattern for the others does not match.
 
 | Other way | Why not |
@@ -22,6 +22,6 @@ So chains and datasets leave it out where its sample has another file, and `--ga
 
 **Cost.** A merge makes no file for a sample that has only stand-ins, and `TESS_INPUTS` does not list such a sample beside others.
 A Parquet skim is refused if an empty job gives `np.array([])` for integers, as a ROOT skim is.
-A dataset lacks the stand-ins, so as a friend it is refused for an input whose job left one. Name the task instead.
+A dataset lacks the stand-ins, so as a friend it is refused for an input whose job left one. Name the task instead ([8931](8931-a-dataset-of-friends-lacks-empty-files.md)).
 
 **What is left.** A user's own program that is given only stand-ins may write a file with no columns under any name. A dataset of a delivered folder lists whatever its pattern matches.
