@@ -13,7 +13,7 @@ Its pilot takes the offer once it has stored an image, and the job resumes as an
 
 We also considered telling the pilot that its saves are now the job's own, which would spare the restart. The log would then have to name the saves of a racer that is live or was lost in silence, so it needs a new command.
 
-**Cost.** One more restart, after which the job may have a slower machine of its class: one traced job went from 1.09 to 0.83. A pilot of 0.9.0 never takes the offer, so 5761 remains until it is upgraded.
+**Cost.** One more restart, after which the job may have a slower machine of its class: one traced job went from 1.09 to 0.83. The fix caused [8901 and 8903](8900-lone-racers-and-images.md), and part of 5761 remains during an upgrade.
 Run times are all that is known, so a racer on a slower machine can pass for ahead when it began afresh or cannot save.
 
 **Tests.** `TestARacerThatIsAloneLeavesOnlyOnceItCanSave`, which also changes the leader, failed before. The script of 6804 passes. No run on real processes has yet followed a lone racer through a second reclaim.

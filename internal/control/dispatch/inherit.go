@@ -33,7 +33,7 @@ func (r *reconciler) takeOver(l legacy) {
 	if l.races != 0 && l.rival == nil && (races{r}).wouldSave(l.attempt) { // it was ahead, and its pilot may have yet to be told
 		l.displaced, l.outlasted = true, true
 	} else if l.races != 0 && l.rival == nil {
-		l.displaced = l.task.AutoSave // see offerLeave
+		l.displaced, l.alone = l.task.AutoSave, l.task.AutoSave // see offerLeave
 	}
 	r.pins.inherited[l.pilot.region] = append(r.pins.inherited[l.pilot.region], l.id)
 	if l.id.Handout != 0 {

@@ -30,6 +30,7 @@ type attempt struct {
 	displaced  bool      // it is to save and leave
 	moved      bool      // and that because it would end sooner elsewhere
 	outlasted  bool      // or because the attempt that it raced has gone
+	alone      bool      // or, if it would lose nothing, to make its images the job's own
 	sentAway   float64   // when it was last told to leave for a downtime
 	racesFrom  uint32    // as in api.Attempt
 	rival      *attempt  // that it races, or that races it
@@ -149,9 +150,7 @@ func (r *reconciler) untrack(a *attempt) {
 	if a.rival != nil {
 		a.rival.rival, a.rival = nil, nil
 	}
-	if a.usage.GetUnsaved() != "" {
-		r.unsaved.set(a, false)
-	}
+	r.unsaved.set(a, false)
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(other *attempt) bool { return other == a })
 	if !a.ending { // or the scheduler has been told
 		r.sched.End(a.id, nil)

@@ -185,7 +185,7 @@ func (r *reconciler) reconcile(p *pilot) {
 			reply.response.Stop = append(reply.response.Stop, h.GetId())
 		}
 		a := r.own(p, h.GetId())
-		if a != nil && (r.sendsAway(a, h) || a.displaced && (h.GetMovable() || a.outlasted || a.moved && (a.task.Checkpoints || a.id.Handout != 0))) { // which cannot be trimmed instead
+		if a != nil && (r.sendsAway(a, h) || a.displaced && (races{r}.mayLeave(a, h) || a.outlasted || a.moved && (a.task.Checkpoints || a.id.Handout != 0))) { // which cannot be trimmed instead
 			reply.response.Displace = append(reply.response.Displace, h.GetId())
 		}
 		if a != nil && a.trimTo != 0 && a.trimTo != h.GetTrimmedTo() {

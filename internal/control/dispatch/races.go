@@ -102,11 +102,47 @@ func (r races) stopDependant(a *attempt, last *api.Usage) {
 	}
 }
 
-// offerLeave has a racer that is alone make its images the job's own. Its pilot is asked only while it says that it can save.
+// offerLeave has a racer that is alone make its images the job's own. Its pilot is asked only while mayLeave holds.
 func (r races) offerLeave(racer *attempt) {
 	if racer.task.AutoSave && racer.phase != api.Held_PHASE_UPLOADING {
 		r.displace(racer)
+		racer.alone = true
 	}
+}
+
+// mayLeave reports whether a displaced attempt can save. The scheduler has found room for those that it moves, but must be asked about a racer that is alone.
+func (r races) mayLeave(a *attempt, h *api.Held) bool {
+	if !a.alone {
+		return h.GetMovable()
+	}
+	on := machine(a.pilot.request.GetMachine(), a.pilot.region)
+	return (h.GetMovable() || r.savesUnheard(a)) && r.sched.Resumable(a.id, on) && !r.mayBeRefused(a.pilot, on.Class)
+}
+
+// mayBeRefused reports whether an image of p's could go to a pilot of its class and another release, which would start the job again.
+func (r races) mayBeRefused(p *pilot, class string) bool {
+	tag, old := api.ClassTag+class, p.of09()
+	return slices.ContainsFunc(r.roll, func(q *pilot) bool {
+		return q.enrolled && q.of09() != old && slices.Contains(q.request.GetMachine().GetTags(), tag)
+	})
+}
+
+func (p *pilot) of09() bool {
+	return !slices.Contains(p.request.GetMachine().GetTags(), api.ComparedTag)
+}
+
+// savesUnheard is for a pilot of 0.9, which never says that a racer is movable. It does say why it takes no image, by the end of the first interval.
+// Only work that is never imaged, such as a merge, says nothing, so an earlier attempt must have stored an image.
+func (r races) savesUnheard(racer *attempt) bool {
+	tried := racer.usage.GetWallS()-racer.usage.GetStalledS() > r.imageEvery(racer.task)
+	refused := cmp.Or(racer.usage.GetDeclined(), racer.usage.GetUnsaved()) != ""
+	if !racer.pilot.of09() || !tried || refused || racer.phase != api.Held_PHASE_RUNNING {
+		return false
+	}
+	j := r.job(racer.id.JobID)
+	return j != nil && slices.ContainsFunc(j.Piece(racer.id.Piece, racer.end).Earlier, func(run *queue.Run) bool {
+		return strings.HasPrefix(run.GetAttempt().GetUsage().GetSaveNeeds(), api.ClassTag)
+	})
 }
 
 // leaving reports whether a has been asked to leave, and is expected to. One that cannot be saved stays, and may need a racer.

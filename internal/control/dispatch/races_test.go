@@ -3,6 +3,7 @@ package dispatch_test
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -309,4 +310,89 @@ func TestARacerThatIsAloneLeavesOnlyOnceItCanSave(t *testing.T) {
 			}
 		})
 	}
+}
+
+// outlive has a racer on fast, whose request says what it has used, outlive its rival.
+func (s straggler) outlive(fast *pilot, used *api.Usage) *api.SyncRequest {
+	req := holding(fast.take())
+	req.Held[0].Usage = used
+	fast.sync(req)
+	s.fallSilent()
+	fast.until("the first has ended", req, func(*api.SyncResponse) bool { return !s.runs()[0].Live() })
+	return req
+}
+
+// stays fails if p's racer is told to go.
+func (s straggler) stays(while string, p *pilot, req *api.SyncRequest) {
+	s.t.Helper()
+	for range 5 {
+		if resp := p.sync(req); len(resp.Stop)+len(resp.Displace) > 0 || !s.runs()[1].Live() {
+			s.t.Fatalf("while %s, it is told %v", while, resp)
+		}
+	}
+}
+
+func straggleWithImages(t *testing.T) straggler {
+	return straggleWith(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), &api.Program{AutoSave: true}, func(s straggler) *api.Binding { return s.slow.take() })
+}
+
+// Bug 8901.
+func TestARacerThatIsAloneLeavesOnlyIfAMachineWouldResumeIt(t *testing.T) {
+	for name, newLeader := range map[string]bool{"one leader": false, "a new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			s := straggleWithImages(t)
+			fast := s.pilotAt("s1", "fast")
+			fast.tags = append(fast.tags, s.needs)
+			req := s.outlive(fast, &api.Usage{WallS: 40, ResumedS: 0.05, SavedS: 0.05})
+			req.Leaving, req.Held[0].Movable = true, true // so its own pilot takes no work
+			if newLeader {
+				s.depose()
+				s.elect()
+			}
+			s.stays("no machine takes work", fast, req)
+			unlike, alike := s.pilotAt("s2", "unlike"), s.pilotAt("s2", "alike")
+			unlike.tags, alike.tags = append(unlike.tags, api.ClassTag+"b"), append(alike.tags, s.needs)
+			unlike.sync(nil)
+			s.stays("only another class is idle", fast, req)
+			fast.until("it is told to leave", req, func(r *api.SyncResponse) bool { alike.sync(nil); return len(r.Displace) > 0 })
+		})
+	}
+}
+
+// Bug 8903. Such a pilot never says that a racer is movable.
+func TestARacerThatIsAloneLeavesAPilotOfRelease09(t *testing.T) {
+	s := straggleWithImages(t)
+	fast := s.pilotAt("s1", "fast")
+	fast.tags = append(slices.DeleteFunc(fast.tags, func(tag string) bool { return tag == api.ComparedTag }), s.needs)
+	req := s.outlive(fast, &api.Usage{WallS: 4000, ResumedS: 0.05, SavedS: 0.05, Declined: "it has a connection open"})
+	s.stays("its images are declined", fast, req)
+	req.Held[0].Usage = &api.Usage{WallS: 4000, StalledS: 3999, ResumedS: 0.05, SavedS: 0.05}
+	s.stays("it may have yet to try an image", fast, req)
+	upgraded := s.pilotAt("s2", "upgraded")
+	upgraded.tags = append(upgraded.tags, s.needs)
+	upgraded.sync(nil)
+	req.Held[0].Usage = &api.Usage{WallS: 4000, ResumedS: 0.05, SavedS: 0.05}
+	s.stays("a pilot that would refuse its image could get the job", fast, req)
+	upgraded.sync(&api.SyncRequest{Leaving: true})
+	for range 2 { // the second time under a new leader
+		asked := fast.seq
+		fast.until("it is told to leave", req, func(r *api.SyncResponse) bool { return r.Seq > asked && len(r.Displace) > 0 })
+		s.depose()
+		s.elect()
+	}
+}
+
+// Bug 8904.
+func TestAnAttemptThatHasEndedIsNotCountedAsUnsaved(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 8})
+	task, p := g.submitAt("s0", &api.Program{Command: []string{"true"}, AutoSave: true}), g.pilot("p")
+	counts := func(want uint32) func(*api.SyncResponse) bool {
+		return func(*api.SyncResponse) bool { n, _ := g.Unsaved([]uint64{task}); return n == want }
+	}
+	b := p.take()
+	req := holding(b)
+	req.Held[0].Usage = &api.Usage{WallS: 1, Declined: "it has a connection open"}
+	p.until("it is counted", req, counts(1))
+	left := &api.Report{Id: b.Id, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: req.Held[0].Usage}
+	p.until("it is no longer counted", &api.SyncRequest{Reports: []*api.Report{left}, Leaving: true}, counts(0))
 }

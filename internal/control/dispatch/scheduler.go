@@ -53,6 +53,7 @@ type decisions interface {
 type questions interface {
 	Counts(id schedule.AttemptID, pilot uint64) bool
 	BelongsOnSteady(t schedule.Task, unit schedule.Job) bool
+	Resumable(id schedule.AttemptID, on schedule.Machine) bool
 	Runnable() bool
 	AwaitsSteadyPilots() bool
 	Explain(unit schedule.Job) schedule.Wait

@@ -141,6 +141,30 @@ func (s *Scheduler) BelongsOnSteady(t Task, spec Job) bool {
 	return s.matcher.Confines(j)
 }
 
+// Resumable reports whether an attempt on a machine could go on at once from an image, if it left: in its own slot, or in an idle one of its region.
+func (s *Scheduler) Resumable(id AttemptID, on Machine) bool {
+	v := s.runs[id]
+	if v == nil {
+		return false
+	}
+	j := *v.Job
+	j.Image = on.Class
+	welcomes := func(p *state.Pilot) bool {
+		return !p.Gone && p.Reserved == nil && p.Machine.Region == on.Region && s.state.Welcomes(p, &j)
+	}
+	if welcomes(v.Pilot) {
+		return true
+	}
+	for _, r := range s.state.Regions {
+		for _, o := range r.Offers {
+			if slices.ContainsFunc(o.Pilots, func(p *state.Pilot) bool { return welcomes(p) && j.Need.Fits(s.state.Room(p)) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // SetMovable says that an attempt has saved, and would save again and leave if it were asked to. It has waited for its
 // inputs for stalled seconds, which a restart would cost again.
 func (s *Scheduler) SetMovable(id AttemptID, stalled float64) {
