@@ -75,6 +75,19 @@ The medians differ by 22%, but the host disturbed the earlier build more. **The 
 In the last run the loop computed for 91% of the time, which is 60 µs for each commit. Renewals and hearing requests took over a quarter of that, matching 30%, and fitting run times 8%. Applying took 25 µs, and so would allow 40,000 a second.
 The work outside the loop fell most, and the loop is the bound, which is why the rate gained less than the processor time.
 
+## With a million pilots, against 0.9.0
+
+Release 0.9.0 and `204922c5` ran in turn on a machine of 32 cores that ran nothing else, with the command of [the manual](../docs/reference/performance.md#the-control-plane), which has the figures.
+
+| Seed | Commits a second: 0.9.0; after | Core-seconds for which the host kept the machine waiting |
+|---|---|---|
+| 9412 | 6,234; 8,143 | 1,420; 183 |
+| 9413 | 8,509; 9,683 | 143; 43 |
+| 9414 | 13,172; 13,293 | 1; 1 |
+
+**The 10% above did not show here: the one quiet pair gives 1%.** The others say more about the host than about the builds. In both pairs that ended, the p99 of a match fell by over half.
+This comparison has a later build, an earlier start and a larger queue than the one above, and we did not find which of them matters. The first run of 0.9.0 met our own limit of 205 s.
+
 ## What was not done
 
 | Idea | Why not |

@@ -31,6 +31,11 @@ In the others, no read gave a wrong byte or an error. After each load a new cold
 2. **Room,** with any crowd whose open files add up to more than the cache ([8701](bugs/8701-crowd-waited-for-itself.md)).
 3. **Processor time** is next. A pilot's handshake and four reads cost the cache about 3.7 ms, so 80,000 would need 300 s of one core, and about 5 GB at 66 kB each. That is arithmetic, and was not run. Threads never passed 54.
 
+## What the limit on connections costs
+
+On a quiet machine of 32 cores, `35a6eb28` ran `tessbench cache serve --servers tess --cores 1 --readers 16 --data 1GiB --duration 2s --repeats 1` three times. It served ranges of 64 KiB at 0.72, 0.72 and 0.81 GB/s, and no damaged block.
+Release 0.9 had served 0.69 on another day, so no slowing shows where a cost for each request would show most. This is no paired comparison: the new driver makes a grid in a format that 0.9.0 refuses, so each release needs its own. We did not keep the figures of the larger reads.
+
 ## What is not known
 
 A new connection from another cache waits in the same queue as the pilots', so a full door could make a cache seem gone to a peer that has just started. Regions of several caches were not loaded.

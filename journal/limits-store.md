@@ -22,7 +22,20 @@ So the stores' CPU for each upload says more than the times. Each row is one run
 
 **What gave way first** was the processor, spent on handshakes that came too late, and at a tenth of the brief's peak. Descriptors came next. No disk was a limit, and no store died. After every run one more upload went through, within 6 s before the fix and 1 s after it.
 
-**Four times the peak was not shown to finish.** The 80,000 went at a steady 100 a second, with under one core in all left for the three stores, and the run was ended. That is a slowing. At that cost they need 690 CPU seconds, which is under a minute for three stores of eight cores, by arithmetic only.
+**Four times the peak did not finish on that machine.** The 80,000 went at a steady 100 a second, with under one core in all left for the three stores, and the run was ended. That is a slowing. At that cost they need 690 CPU seconds, which is under a minute for three stores of eight cores, by arithmetic only.
+
+## On a quiet machine
+
+These ran on a quiet machine of 32 cores, with a limit of 20,000 open files. The driver was that of `35a6eb28`, and `TESS_TEST_PROGRAM` named the stores' build. Each row is one run, and every output was stored and read back.
+
+| Build | Flags | Half; the last stored after | CPU for each | Most descriptors, memory of a store |
+|---|---|---|---|---|
+| 0.9.0 | `-pilots 20000 -store-cores 0,1` | 56; 85 s | 8.5 ms | 19,800, 1.7 GB |
+| `35a6eb28` | The same | 18; 32 s | 3.1 ms | 9,000, 0.7 GB |
+| `35a6eb28` | The same | 20; 36 s | 3.4 ms | 9,000, 0.7 GB |
+| `35a6eb28` | `-pilots 80000 -median 3000 -store-cores 0-23 -give-up 100s` | 21; 32 s | 4.4 ms | Its limit of 20,000, 1.5 GB |
+
+**So four times the brief's peak finishes,** with 24 cores for the three stores. All three then reached their limit on open files, and put off repairs. One more upload afterwards took 0.01 s.
 
 ## What was tried, at 20,000
 

@@ -73,6 +73,21 @@ We did not simulate the simpler rule for races, by which a racer saves nothing a
 Seeds 1 to 5 took 1.29, 1.35, 1.36, 1.28 and 1.39 before, and 1.24, 1.44, 1.29, 1.31 and 1.44 with all of rows 1 to 5. The links ended at 1.13 to 1.27. We have no run of the landed build at this size, or at the full one.
 Of the thirty jobs that were the last three without steps in those nights, 19 had lost work, mostly with a site or a region, and 11 had started late. Many then ran at 0.8 to 1.0 of the average speed.
 
+## Against 0.9.0
+
+Release 0.9.0 and `40288404` each ran their own scoreboard, on a quiet machine of 32 cores. [The manual](../docs/reference/performance.md#nights-in-virtual-time) has the finishes. **The later build is slightly slower.** These are its changes, seed by seed.
+
+| Row and seeds | Finish | Last 20 | 90% of the work | Medium tasks | The planner's seconds |
+|---|---|---|---|---|---|
+| `real-8k`, 900001 to 900020 | +0.018 ± 0.034 | +0.004 ± 0.009 | +0.017 ± 0.002 | +0.025 ± 0.014 | 94 to 107 |
+| `real-8k`, 920001 to 920032 | +0.020 ± 0.019 | +0.015 ± 0.006 | +0.022 ± 0.002 | +0.023 ± 0.016 | 99 to 112 |
+| `heavy-8k`, 900001 to 900010 | +0.031 ± 0.011 | +0.026 ± 0.005 | +0.013 ± 0.003 | +0.054 ± 0.018 | 90 to 100 |
+| `heavy`, 900001 to 900012 | +0.026 ± 0.009 | +0.019 ± 0.006 | +0.020 ± 0.006 | −0.040 ± 0.041 | 8 to 8 |
+| `real`, 900001 to 900012 | −0.066 ± 0.094 | +0.014 ± 0.012 | +0.019 ± 0.007 | −0.071 ± 0.041 | 9 to 9 |
+
+Over all 52 nights of `real-8k`, the finish changes by +0.019 ± 0.018, which is not resolved. The delay of the bulk of the work is. Seed 900003 went from 1.38 to 1.92, and seed 920019 from 1.27 to 1.66. Neither was traced.
+The comparison spans every change since the release, those of the model included, and we did not find which one costs the time.
+
 ## What stands in the way
 
 | Aim | What is in the way | The measurement |
