@@ -833,3 +833,75 @@ Times without a unit are over the limit.
 | Commit: from a program's end until its output is committed | 78228 | 0.069 s | 143.513 s |
 
 **Slots waited for the links, and nothing came after those.** They carried 54 GB where the bound counts 38, which alone is 1.40 times the bound. Origins sent 50 of that, since these small files are fetched in whole blocks, and regions lent each other the rest.
+
+## The full size, on `98a709e5`
+
+This is `simulate real-night --full-size --seeds 900501 --last 200`, on a seed that nothing was tuned on. It took 57 minutes on a quiet machine, and about 20 GB. Later commits changed the planner only by one more check of tags, and by a question that it never asks itself.
+
+4941906 jobs on 499984 slots took 42659 s, which stands for 11.8 h: **1.47 times the limit** of 29074 s.
+The limit is the longest of these: cold bytes over the links 1.00, work over the cores 0.85, the last long job 0.70, bytes out of the caches 0.65, bytes over the sites' links 0.65, work over the GPUs 0.55, cold bytes out of the origins 0.35.
+Times without a unit are over the limit.
+
+| Phase | Machines | Half had finished | 90% | The last | Long tail | Half of it was done | 90% of it |
+|---|---|---|---|---|---|---|---|
+| Cold data over the links (regions) | 20 | 1.15 | 1.16 | 1.22 | 0.06 | 0.59 | 1.04 |
+| Computing (pilots) | 15836 | 1.03 | 1.13 | 1.47 | 0.33 | 0.62 | 0.96 |
+| Uploads (pilots) | 15836 | 0.99 | 1.10 | 1.47 | 0.37 | 0.49 | 0.90 |
+| Deliveries (regions) | 16 | 1.25 | 1.36 | 1.47 | 0.10 | 0.53 | 0.96 |
+
+| Slot time | Up to the 90%, at 1.13 | In the tail |
+|---|---|---|
+| Computing | 75.1% | 0.1% |
+| Computing what was then lost | 2.7% | 0.0% |
+| Starting | 0.7% | 0.0% |
+| On disk | 0.0% | 0.0% |
+| Reading from a cache, over the site's link | 6.5% | 0.0% |
+| Waiting for the region's link | 0.0% | 0.0% |
+| Waiting for an origin | 0.0% | 0.0% |
+| Empty: data is elsewhere, and the link is full | 2.7% | 0.0% |
+| Empty: data is elsewhere, and the link has room | 0.0% | 0.0% |
+| Empty: a queued job could run here | 0.3% | 0.0% |
+| Empty: no queued job fits | 0.0% | 0.0% |
+| Empty: no job | 12.0% | 99.8% |
+| Sending outputs, beside the rest | 1.6% | 0.0% |
+
+| Last jobs | Ended | Submitted | Queued | Data | Work | Slow machine | Lost | Upload | Usual work | Interrupted | Why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| t1509-j119 (unsaved, 1 cores, r18) | 1.47 | 0.00 | 0.50 | 0.05 | 0.38 | -0.13 | 0.66 | 0.00 | 0.25 | program | a fault |
+| t7607-j11 (images, 1 cores, r15) | 1.38 | 0.00 | 0.45 | 0.02 | 0.74 | 0.16 | 0.00 | 0.00 | 0.74 | stopped | waiting in the queue |
+| t5803-j120 (unsaved, 1 cores, r1) | 1.36 | 0.00 | 0.11 | 0.05 | 0.74 | 0.15 | 0.31 | 0.00 | 0.74 | outrun | a fault |
+| t11558-j1181 (images, 1 cores, r6) | 1.36 | 0.00 | 0.23 | 0.00 | 0.74 | 0.02 | 0.37 | 0.00 | 0.13 | lost | more work |
+| t7607-j21 (images, 1 cores, r15) | 1.34 | 0.00 | 0.35 | 0.04 | 0.74 | 0.20 | 0.00 | 0.00 | 0.74 | stopped | a slower machine |
+| t11558-j540 (images, 1 cores, r6) | 1.34 | 0.00 | 0.22 | 0.00 | 0.74 | 0.01 | 0.36 | 0.00 | 0.13 | lost | more work |
+| t5803-j119 (unsaved, 1 cores, r1) | 1.34 | 0.00 | 0.11 | 0.06 | 0.74 | 0.13 | 0.30 | 0.00 | 0.74 | outrun | a fault |
+| t5803-j44 (unsaved, 1 cores, r1) | 1.33 | 0.00 | 0.11 | 0.03 | 0.74 | 0.19 | 0.26 | 0.00 | 0.74 | outrun | a fault |
+| t11558-j2067 (images, 1 cores, r6) | 1.33 | 0.00 | 0.23 | 0.00 | 0.74 | -0.02 | 0.36 | 0.00 | 0.13 | lost | more work |
+| t11558-j1799 (images, 1 cores, r6) | 1.31 | 0.00 | 0.25 | 0.00 | 0.74 | -0.05 | 0.36 | 0.00 | 0.13 | lost | more work |
+
+| Request | How many | Typical | Slowest 1% |
+|---|---|---|---|
+| Match: from a program's end to its pilot's next binding | 3536385 | 0.000 s | 0.000 s |
+| First block: from a binding until its program computes | 8315680 | 16.174 s | 1499.532 s |
+| Commit: from a program's end until its output is committed | 4941906 | 2.311 s | 13.863 s |
+
+| Cause | Kind | Of the last jobs | After 1.2 | Their time beyond it | Nights that it ended | The latest |
+|---|---|---|---|---|---|---|
+| lost work | unsaved | 34.0 | 22.0 | 1.80 | 1 | 1.47 |
+| lost work | images | 50.0 | 25.0 | 1.63 | 0 | 1.36 |
+| a late start | images | 25.0 | 14.0 | 0.59 | 0 | 1.38 |
+| a late start | unsaved | 6.0 | 5.0 | 0.18 | 0 | 1.27 |
+| its last steps | steps | 83.0 | 14.0 | 0.18 | 0 | 1.24 |
+| slow reads | images | 1.0 | 1.0 | 0.07 | 0 | 1.27 |
+| a slow machine | images | 1.0 | 0.0 | 0.00 | 0 | 1.19 |
+
+**The aim of 1.25 is missed, and the tail is no shorter than 0.9's.** The last table sorts the last 200 jobs by cause. Only 33 jobs of five million ended after 1.25, and two faults made most of them.
+
+| Jobs after 1.25 | What happened | What stands in the way |
+|---|---|---|
+| 13 | A region was cut off in mid-night. Its six-hour jobs were raced afresh elsewhere, and at 0.46 the attempts behind the cut, which had done 0.3 to 0.46, were ended as outrun. | By the code, the planner told them to stop, which the model does even across a cut. We did not trace why it preferred racers that had only just begun, or what real processes would do. It is the first thing to look at. |
+| 14 | A steady site went down, for 11 of them at 0.55. They began again from nothing, though most had images. | The model gives each site its own class of machine. Those 11 were of one task, whose usual job takes 0.13. A job of 0.74 that begins at 0.59 cannot end before 1.25 on a machine of under 1.12. |
+| 3 | They started late. The worst was moved six times between slow machines of one site, to which its image probably tied it. | [Racing afresh](bugs/5600-image-ties-a-job-to-a-slow-machine.md) did not begin for it. |
+| 2 | The scenario had their programs crash. The night's last job crashed twice, each time at its very end. | No planner could foresee the crashes. But its racer was stopped at 1.14, with 0.36 of 0.38 done. |
+| 1 | It lost work in another way. | Not traced. |
+
+The last region's link also ended at 1.22, where 0.9's ended at 1.12 to 1.18. So even with no late job, this night would only just have met the aim.
