@@ -20,7 +20,7 @@ The planner decides nothing by it, and the model still lets such a racer leave a
 `TestARacerThatIsAloneLeavesOnlyIfAMachineWouldResumeIt` failed before, and the tester's script passes.
 
 **8903, in part.** A racer on a pilot of 0.9.0 counts as able to save once it has worked for an interval with no image declined, if an earlier attempt stored one. `TestARacerThatIsAloneLeavesAPilotOfRelease09` failed before.
-The tester's script still failed with that: the racer left and resumed, but the script's last machine was of this build, which refuses every image of 0.9.0. No dispatcher could pass it, so it is deleted. With a last pilot of 0.9.0 it passes, and loses nothing.
+The tester's script still failed with that: the racer left and resumed, but the script's last machine was of this build, which refuses every image of 0.9.0. No dispatcher could pass it, but a grid that is all 0.9.0 does, so it stays as the script of what is left. With a last pilot of 0.9.0 it passes, and loses nothing.
 That showed a danger in the move itself, since a class does not name the release. So a lone racer stays while its class has pilots of both releases.
 
 **8904.** An attempt that ends is always forgotten. `TestAnAttemptThatHasEndedIsNotCountedAsUnsaved` failed before, and the script passes.
@@ -28,6 +28,8 @@ That showed a danger in the move itself, since a class does not name the release
 ## What is open
 
 The rest of 8903 needs the class to name the images' format, so that no job goes to a pilot that must refuse it. Other moves in a mixed grid seem, from reading, to run the same risk.
+
+The fix of 8901 caused [8960](8960-a-lone-racer-that-stays.md).
 
 8900, 8902, 8905 and 8906 have scripts in `known-issues/saving/`, and no fix of them has been tried.
 One rule should end 8900 and 8902: ask whether a pilot of the image's class takes work anywhere. The model's `behindImage` must change with it.
