@@ -8,6 +8,6 @@
 
 **Fix.** Such a store has answered, and its disk has nothing of the restored group. So unless it has a seat, it weighs as much as any new store in the question of who could hide an entry. It is still not claimed, and gives no consent to the restore.
 
-**Test.** That test, which is unchanged. The model's searches pass as before.
+**Test.** That test, which is unchanged. The model's searches pass as before, but never reach this case.
 
-**Cost.** None that we know.
+**Cost.** One more route to an open bug ([8971](8970-8972-checks-of-a-store-with-more-log.md)).
