@@ -70,7 +70,7 @@ We did not simulate the simpler rule for races, by which a racer saves nothing a
 
 ## At 40,000 slots
 
-Seeds 1 to 5 took 1.29, 1.35, 1.36, 1.28 and 1.39 before, and 1.24, 1.44, 1.29, 1.31 and 1.44 with all of rows 1 to 5. The links ended at 1.13 to 1.27. We have no run of the landed build at this size, but [one at the full size](where-the-time-goes.md#the-full-size-on-98a709e5).
+Seeds 1 to 5 took 1.29, 1.35, 1.36, 1.28 and 1.39 before, and 1.24, 1.44, 1.29, 1.31 and 1.44 with all of rows 1 to 5. The links ended at 1.13 to 1.27. We have no run of the landed build at this size, but [two at the full size](where-the-time-goes.md#the-full-size-on-98a709e5).
 Of the thirty jobs that were the last three without steps in those nights, 19 had lost work, mostly with a site or a region, and 11 had started late. Many then ran at 0.8 to 1.0 of the average speed.
 
 ## Against 0.9.0

@@ -905,3 +905,18 @@ Times without a unit are over the limit.
 | 1 | It lost work in another way. | Not traced. |
 
 The last region's link also ended at 1.22, where 0.9's ended at 1.12 to 1.18. So even with no late job, this night would only just have met the aim.
+
+### One seed, before and after
+
+Seed 900402 had been seen before, but nothing was tuned on it. Each column is one night.
+
+| | `99760149`, before 0.9.0 | `b937461d`, with the three rules | `98a709e5` |
+|---|---|---|---|
+| Finish | 1.43 | 1.40 | 1.38 |
+| The links' end: half of the regions, and the last | 1.11, 1.12 | 1.14, 1.21 | 1.15, 1.21 |
+| Nine pilots in ten had finished | 1.09 | 1.12 | 1.13 |
+| Jobs after 1.25 | Not counted | 52 | 32 |
+| Medium tasks | 2.6 | 2.7 | 2.7 |
+
+One night cannot resolve these finishes. But the links end later, and that came [with the three rules](three-rules.md) or the other changes before `b937461d`, and not with the work on the tail.
+Of the 32 latest jobs, 24 lost their work with one of four sites, and five started late. Lost work of jobs with images made 2.84 of the last 200 jobs' 4.44 beyond 1.2.
